@@ -3,6 +3,8 @@
 After the upgrade the allowances have room for all. The control has fewer decisions than the list of recent ones holds.
 """
 
+import itertools
+
 from frame import run
 from long_history import pay_all
 from operators import Network, need
@@ -17,10 +19,11 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         shop, bulk = (a.open_account(name, "USD") for name in ("shop", "bulk"))
         pay_all(a, bulk, range(1 if control else 8_000))
         tom, ann = staff(a)
+        payee = net.node("b", hub, "1 USD").get("/v1/status")["key"]
         orders = [
             ("pay", shop, "7", "USD", "--key", 'a "key" \\ é'),
             ("deposit", "7", "USD", "--account", "shop", "--key", "cash"),
-            ("payout", "7", "USD", "--key", "out"),
+            ("payout", payee, "7", "USD", "--key", "out"),
             ("withdraw", "7", "USD", "--key", "capital"),
         ]
         paid, waits = (("pay", shop, "1", "USD", "--key", key) for key in ("paid", "waits"))
@@ -50,6 +53,11 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         need("the start", owner.ready)
     ann.expect(0, "approve", a.run("policy", "set", "--move", "99 USD", "--credit", "99 USD").last_line.split()[-1])
     decide("approve", "policy", "set", "--credit", "99 USD")
+    keys = (f"probe{number}" for number in itertools.count())
+    need("the node's reading", lambda: tom.run("pay", bulk, "0.01", "USD", "--key", next(keys)).code == 0)
+    need(
+        "the hub's reading", lambda: hub.run("ledger", "deposit", invite, "0.01", "USD", "--key", next(keys)).code == 0
+    )
     seen = []
     for _ in range(2):
         seen.append([tom.run(*order).code for order in [*orders, paid, ("pay", shop, "2", "USD", "--key", "new")]])
