@@ -16,7 +16,7 @@ use crate::history::{Failure, Payment, PaymentState};
 use crate::order::{DEFAULT_SLIPPAGE, Order};
 use crate::origin::Voucher;
 use crate::refusal::Refusal;
-use crate::store::{Cover, Party, Record, Recourse, Side};
+use crate::store::{Cover, Party, Record, Recourse, Repeat, Side};
 
 const LIFETIME: Duration = Duration::from_secs(86_400);
 const CRUMB: u128 = 10_000;
@@ -142,8 +142,10 @@ impl Progress {
         state: PaymentState,
     ) -> Option<(Cover, Signed)> {
         let (cover, cost, charged) = (self.cover.take(), self.payment.sent, self.charged());
-        // One that a restore had lost may have no cover.
-        let is_paid = state == PaymentState::Complete && self.payment.order.firm_quote().is_some();
+        // One that a restore had lost may have no cover. If it fell short of today's, it may have been for less.
+        let is_kept =
+            self.repeat != Repeat::Completed || Some(self.payment.delivered) >= self.payment.minimum;
+        let is_paid = state == PaymentState::Complete && self.payment.order.firm_quote().is_some() && is_kept;
         if cover.is_none() && !is_paid {
             return None;
         }

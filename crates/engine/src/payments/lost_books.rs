@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallow_ilp::Code;
 use tallow_journal::backup::POLL;
-use tallow_journal::{BackedUp, Context};
+use tallow_journal::{BackedUp, Context, EntryKey};
 use tallow_money::{Round, Total};
 use tallow_wire::NodeId;
 
@@ -13,10 +13,11 @@ use super::envelope::{Earlier, Tally};
 use super::host::Host;
 use super::sending::Sending;
 use super::{Exits, Payments, Progress};
-use crate::business::QuoteId;
+use crate::business::{FirmQuote, QuoteId};
 use crate::failure::{AWAITS_HUB, AWAITS_STORE, Failure, INHERITED};
 use crate::frame::Rejection;
 use crate::history::OWN_ACCOUNT;
+use crate::likeness::Sums;
 use crate::order::{Minimum, Mode, Order, Purpose};
 use crate::request::Refusal;
 use crate::store::{Gathering, Repeat};
@@ -36,6 +37,17 @@ impl Payments {
             }
         };
         self.aftermath.expects_repeats(cx.now.wall) && order.quote.as_deref().is_some_and(is_gone)
+    }
+
+    /// The open firm quote that repeats the lost one which the order names. It has the same key, but another id.
+    pub(super) fn requote_of(&self, cx: &Context<'_>, order: &Order) -> Option<(EntryKey, &FirmQuote)> {
+        let (key, quotes) =
+            (order.firm_quote().filter(|_| self.may_only_ask(cx, order))?, &self.remittances.quotes);
+        let is_repeat = |it: &FirmQuote| {
+            (it.account, it.from, Some(&it.to)) == (order.account, order.from, order.to.address())
+                && order.sums().is_as_much_as(Sums::of(it.amount, Some(it.delivered), Some(&it.id)))
+        };
+        Some((key, quotes.get(&key).filter(|it| is_repeat(it) && !quotes.is_lent(&key))?))
     }
 
     /// Outside payments that wait for the store must leave room for those that need none.
@@ -113,8 +125,12 @@ impl Progress {
         // Release 7ee4699c does not say so, but it mostly shows.
         let seems_complete = self.mode() == Mode::Whole || self.is_gathered() || taken >= self.principal();
         let is_complete = tally.earlier == Some(Earlier::Completed) || voucher.is_none() && seems_complete;
-        let has_slippage = matches!(self.payment.order.minimum, Minimum::Slippage(_));
-        if closed && is_complete && (has_slippage || Some(delivered) >= self.payment.minimum) {
+        let order = &self.payment.order;
+        let has_slippage = matches!(order.minimum, Minimum::Slippage(_));
+        let (is_firm, is_exact) = (order.firm_quote().is_some(), order.exact().is_some());
+        let is_quoted = order.quote.is_some() && !is_exact;
+        let follows_price = has_slippage || is_quoted || is_firm;
+        if closed && is_complete && (follows_price || Some(delivered) >= self.payment.minimum) {
             self.repeat = Repeat::Completed;
         }
         if self.payment.order.exact().is_none() && taken >= self.principal() {
@@ -124,7 +140,10 @@ impl Progress {
         let principal = self.principal();
         self.reached = if self.repeat == Repeat::Completed { taken.min(principal) } else { principal };
         self.worst_rate = None;
-        if let Some(minimum) = self.payment.minimum.as_mut().filter(|_| has_slippage) {
+        // A quote binds whatever may still be sent. And only a mark shows that a firm one was for these sums.
+        let is_as_firm = is_firm && self.repeat == Repeat::Completed && tally.mark.is_some();
+        let gives_way = has_slippage || is_quoted && closed || is_as_firm;
+        if let Some(minimum) = self.payment.minimum.as_mut().filter(|_| gives_way) {
             *minimum = delivered.scale(self.reached, taken, Round::Down).unwrap_or(Total::MAX).min(*minimum);
         }
     }

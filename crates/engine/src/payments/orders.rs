@@ -79,6 +79,10 @@ impl Payments {
         }
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.set_fee(cx, host, &mut sending.progress, is_remainder)?;
+        // The payment takes over its money and its cover.
+        if let Some((quote, _)) = self.requote_of(cx, &sending.progress.payment.order) {
+            self.remittances.quotes.remove(cx, host.parts.accounts, quote);
+        }
         self.set_cover(host, &mut sending.progress)?;
         if sending.progress.payment.order.account.as_str() == OWN_ACCOUNT {
             // It follows from a decision that has been written, so nothing may turn it away.
@@ -143,13 +147,13 @@ impl Payments {
         if self.may_only_ask(cx, order)
             || self.honour_firm(cx.now.wall, order)?.is_none_or(|quote| quote.unfunded)
         {
-            host.parts.accounts.check_available(order.account, order.from, order.amount).inspect_err(
-                |_| {
-                    if order.to.address().is_none() && self.aftermath.is_restoring() {
-                        self.refused_repeats.note_unfunded(order);
-                    }
-                },
-            )?;
+            let held = self.requote_of(cx, order).filter(|(_, it)| !it.unfunded).map(|(_, it)| it.amount);
+            let needed = order.amount.saturating_sub(held.unwrap_or_default());
+            host.parts.accounts.check_available(order.account, order.from, needed).inspect_err(|_| {
+                if order.to.address().is_none() && self.aftermath.is_restoring() {
+                    self.refused_repeats.note_unfunded(order);
+                }
+            })?;
         }
         self.check_capacity(host, order.account)
     }

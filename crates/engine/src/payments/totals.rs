@@ -11,6 +11,7 @@ use super::fees::left_after;
 use super::plan::Plan;
 use super::progress::Attempt;
 use crate::order::{DEFAULT_SLIPPAGE, Mode};
+use crate::store::Repeat;
 
 pub(super) fn less_slippage(planned: Total) -> Total {
     planned.share(left_after(DEFAULT_SLIPPAGE), left_after(Default::default()), Round::Down)
@@ -84,7 +85,10 @@ impl Progress {
             return;
         }
         let unproven = taken.saturating_sub(self.told.max(self.payment.sent));
-        let proven = self.least_after(unproven, taken, Round::Down).max(self.payment.delivered);
+        // Lost books sealed a least of their own.
+        let sealed =
+            (self.repeat != Repeat::Completed).then(|| self.least_after(unproven, taken, Round::Down));
+        let proven = sealed.unwrap_or_default().max(self.payment.delivered);
         // Stripes that left at an earlier rate may yet arrive.
         let has_moved_on = taken > self.told && !self.is_gathered();
         self.worst_rate.take_if(|_| has_moved_on);
