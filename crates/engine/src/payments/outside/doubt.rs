@@ -198,8 +198,8 @@ impl Sending {
 
     /// `asked_at` is when the question left.
     fn read_total(&mut self, asked_at: Time, reply: &Packet) -> Finding {
-        let (least, most) =
-            (self.progress.least_to_reach(self.progress.reached), self.progress.most_in_doubt());
+        let least = self.progress.least_to_reach(self.progress.reached);
+        let most = self.progress.most_in_doubt(least);
         // This node's own receiver takes a packet in the round that sends it, or never.
         let has_left = self.progress.payment.hops > 0 || self.outside().has_carrier();
         let expires = self.packet_expires;
@@ -512,14 +512,15 @@ impl Sending {
 
 impl Progress {
     /// The most that the packet in doubt can have brought, by its quote or else by the rate of earlier packets.
-    fn most_in_doubt(&self) -> Total {
+    /// Its own minimum, `least`, is above those if a probe has shown a better rate.
+    fn most_in_doubt(&self, least: Total) -> Total {
         let Payment { sent, delivered, .. } = self.payment;
         let quoted = self.outside.as_ref().map(|outside| outside.expected.total());
         let expected = match quoted.filter(|quoted| self.is_quoted() && *quoted > Total::ZERO) {
             None if delivered > Total::ZERO => delivered.scale(self.doubt(), sent, Round::Up),
             quoted => quoted,
         };
-        expected.map_or(Total::MAX, |expected| Total(expected.0 + expected.0 / WINDFALL))
+        expected.map(|it| it.max(least)).map_or(Total::MAX, |it| Total(it.0 + it.0 / WINDFALL))
     }
 
     /// The operator has charged the packet in doubt, and its carrier has been offered the money.

@@ -50,6 +50,8 @@ struct World {
     conditions: HashSet<[u8; 32]>,
     closes: usize,
     scale: u8,
+    /// How much the connector passes on.
+    percent: u64,
     /// The connector's.
     method: Method,
 }
@@ -71,6 +73,7 @@ impl World {
             conditions,
             closes: 0,
             scale: SCALE,
+            percent: 100,
             method,
         }
     }
@@ -105,7 +108,7 @@ impl World {
             .iter()
             .filter(|frame| matches!(frame, stream::Frame::ConnectionClose { .. }))
             .count();
-        let amount = prepare.amount / 10u64.pow((SCALE - self.scale).into());
+        let amount = prepare.amount * self.percent / 100 / 10u64.pow((SCALE - self.scale).into());
         let iv = *prepare.condition.first_chunk().unwrap();
         if amount < request.amount {
             let data =

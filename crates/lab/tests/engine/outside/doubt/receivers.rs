@@ -59,3 +59,25 @@ fn a_packet_that_is_booked_soon_after_its_expiry_is_counted() {
     world.assert_paid_once("key");
     world.assert_connector_paid();
 }
+
+#[test]
+fn a_total_settles_a_packet_that_had_to_bring_more_than_its_quote() {
+    for (arrives, other) in [(true, 0), (true, 3), (false, 0), (false, 40)] {
+        let mut world = World { percent: 125, ..World::new(2, Counting::Remembers) };
+        let Request::PayOutside { order, details, wait } = world.request("key", None) else { unreachable!() };
+        let order = Order { minimum: Minimum::Exact(units(50).total()), ..order };
+        let ticket = world.rig.send(0, Request::PayOutside { order, details, wait });
+        let is_sized = |(_, prepare): &&(BundleId, Prepare)| (1..units(50).0).contains(&prepare.amount);
+        let (id, prepare) = world.carry(|_, delivery| delivery.filter(is_sized).cloned());
+        if arrives {
+            world.receive(&prepare).unwrap();
+        }
+        *world.stream_total.get_or_insert(0) += units(other).0;
+        world.answer(id, vague(Code::T00_INTERNAL_ERROR));
+        let Payment { state, sent, in_doubt, .. } = world.finish(ticket);
+        let (cost, is_settled) = (Amount(prepare.amount).total(), arrives && other == 0);
+        let (wanted, paid) =
+            if is_settled { (PaymentState::Complete, cost) } else { (PaymentState::Abandoned, Total::ZERO) };
+        assert_eq!((state, sent, in_doubt), (wanted, paid, cost - paid), "{arrives}, {other}");
+    }
+}
