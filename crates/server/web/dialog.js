@@ -137,6 +137,9 @@ export const askToEdit = (question, read, write) =>
 
 export const newKey = () => `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
 
+/** @param {string} key */
+export const isConsoles = (key) => /^console-\d+-\d+$/.test(key);
+
 /**
  * For a request that counts once for each key. It is stored before it is sent, and until the node has answered it,
  * every tab that opens this dialog offers that same request and no other.

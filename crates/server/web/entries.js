@@ -1,5 +1,6 @@
 // What each kind of entry in a history shows: in its row, and in full.
 
+import { isConsoles } from "./dialog.js";
 import { el } from "./dom.js";
 import {
   assetOf,
@@ -44,13 +45,22 @@ function attemptItem({ at, count, took_ms: took, route, refused_by: by, code, me
   return el("li", el("div.note", when(at), count > 1 && `, ${count} times`, time, hops), end);
 }
 
+/** Any key may be a row's. Its file would not see a payment from here, and this entry does not show the file's tries. */
+const LEFT_TO_ITS_SENDER =
+  "It was not sent from the console, and a later try may have paid it. Repeat it only where it was sent. " +
+  "For a row of a file, run that with --retry-failed, or cancel the row with tallow payment --cancel before you pay it another way.";
+
 /** What to do about one that fell short. The node's words are for programs, which have keys and modes. @param {Api.Payment} payment */
 export function adviceFor({ state, outcome, order, sent: paid, delivered, outside_asset, failure }) {
   if (outcome === "arrived" || outcome === "paid_out") return "";
   if (outcome === "in_doubt" || outcome === "given_up")
     return "Do not pay again until the receiver has told you how much arrived.";
   if (outcome === "coming_back") return "The receiver gets nothing, and what was sent is on its way back.";
-  if (outcome === "back") return "The receiver got nothing. Get a new quote to try again.";
+  const isOwn = isConsoles(order.key);
+  if (outcome === "back")
+    return isOwn
+      ? "The receiver got nothing. Get a new quote to try again."
+      : `This try came back. ${LEFT_TO_ITS_SENDER}`;
   // A refund or a return is asked for again, and must not be finished by hand.
   if (failure?.advice?.startsWith("Ask for it again")) return failure.advice;
   if (failure?.advice?.includes("not pay")) return failure.advice.replace("under a new key", "again");
@@ -60,7 +70,10 @@ export function adviceFor({ state, outcome, order, sent: paid, delivered, outsid
     ? inFull(fromUnits(toUnits(exact) - toUnits(delivered)), outside_asset ?? methodOf(order.to))
     : inFull(fromUnits(toUnits(order.amount) - toUnits(paid)), order.from);
   if (state === "partial") return `Do not pay all of it again: only ${rest} is left to pay.`;
-  if (!failure?.advice?.includes(" key")) return failure?.advice ?? "";
+  if (!failure?.advice) return "";
+  if (!failure.advice.includes(" key"))
+    return isOwn ? failure.advice : `${failure.advice} ${LEFT_TO_ITS_SENDER}`;
+  if (!isOwn) return LEFT_TO_ITS_SENDER;
   if (failure.code === "F04") return "Get a new quote, and allow more under it if the price keeps moving.";
   if (failure.code === "R01") return "Pay a larger amount.";
   return "Get a new quote to try again, later or for less.";
