@@ -14,18 +14,20 @@ pub(crate) struct Desk {
     pub trades: Option<Trades>,
     /// What hedges have bought and has yet to be deposited. Below zero, it has yet to be withdrawn.
     pub undelivered: BTreeMap<Name, i128>,
-    /// The last hedge of each asset against the unit, until any of that asset moves at a hub.
-    pub undoable: BTreeMap<Name, Undoable>,
+    /// Each asset's last few hedges against the unit, until any of that asset moves at a hub. The oldest is first.
+    pub undoable: Vec<Undoable>,
     /// By the unit that the maker had at the time.
     pub made: BTreeMap<Name, Made>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Undoable {
+    pub asset: Name,
     /// In the asset and in the unit, with their signs.
     pub sides: (i128, i128),
-    /// The unit's position before it, and how far it moved that.
+    /// The unit's position before it, the one that the other assets explained after it, and how far it moved that.
     pub before: i128,
+    pub mirror: i128,
     pub counted: i128,
 }
 
@@ -63,7 +65,7 @@ impl Desk {
 
     /// Returns the part of a deposit or withdrawal that hedges have counted already.
     pub(super) fn deliver(&mut self, asset: Name, change: i128) -> i128 {
-        self.undoable.remove(&asset);
+        self.undoable.retain(|it| it.asset != asset);
         let Some(awaited) = self.undelivered.get_mut(&asset) else { return 0 };
         let delivered = change.clamp((*awaited).min(0), (*awaited).max(0));
         *awaited -= delivered;

@@ -17,6 +17,8 @@ use super::settings::MakerSettings;
 const LIKELY: Ppm = Ppm(100_000);
 /// For each leg. Its value at any price then fits the maker's arithmetic, also when it is forced.
 const MAX_AMOUNT: Total = Total::whole(1_000_000_000_000_000);
+/// For each asset. They are part of the maker's record, which is written often.
+const MOST_UNDOABLE: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -100,32 +102,57 @@ impl Prices {
     }
 }
 
-impl Positions {
-    /// The part of a hedge's side in the unit that counts. The unit's position only mirrors the others, so a side
-    /// that would open more of one than they explain is money that has moved at the hub already.
-    fn still_to_move(&self, unit: Name, change: i128) -> i128 {
-        let others = self.assets.iter().filter(|(asset, _)| **asset != unit);
-        let mirror = -others.filter_map(|(_, held)| Some(value_of(held.quantity, held.mark?))).sum::<i128>();
-        let before = self.assets.get(&unit).map_or(0, |held| held.quantity);
+impl Undoable {
+    /// The part of its side in the unit that counts. The unit's position only mirrors the others, so a side that would
+    /// open more of one than they explain is money that has moved at the hub already.
+    fn still_to_move(&self) -> i128 {
+        let Self { sides: (_, change), before, mirror, .. } = *self;
         (before + change).clamp(before.min(mirror).min(0), before.max(mirror).max(0)) - before
     }
+}
 
-    /// The same, but the opposite of the last hedge takes back what that counted.
+impl Positions {
+    /// How far a hedge moves the unit's position, once its other side has moved.
     fn count_unit_side(&mut self, (unit, change): (Name, i128), (asset, other): (Name, i128)) -> i128 {
-        let held = self.assets.get(&unit).map_or(0, |held| held.quantity);
-        match self.desk.undoable.remove(&asset) {
-            Some(first) if first.sides == (-other, -change) => {
-                // It may be a deal of its own, which closes what swaps have opened since.
-                let flat = if change > 0 { first.before.min(0) } else { first.before.max(0) };
-                let closes = up_to(change, flat - held);
-                if closes.abs() > first.counted.abs() { closes } else { -first.counted }
-            }
-            _ => {
-                let counted = self.still_to_move(unit, change);
-                self.desk.undoable.insert(asset, Undoable { sides: (other, change), before: held, counted });
-                counted
-            }
+        let before = self.assets.get(&unit).map_or(0, |held| held.quantity);
+        let undoable = &mut self.desk.undoable;
+        if let Some(place) =
+            undoable.iter().rposition(|it| (it.asset, it.sides) == (asset, (-other, -change)))
+        {
+            return self.undo(place, before);
         }
+        let others = self.assets.iter().filter(|(asset, _)| **asset != unit);
+        let mirror = -others.filter_map(|(_, held)| Some(value_of(held.quantity, held.mark?))).sum::<i128>();
+        let mut hedge = Undoable { asset, sides: (other, change), before, mirror, counted: 0 };
+        hedge.counted = hedge.still_to_move();
+        let own = Vec::from_iter((0..undoable.len()).filter(|place| undoable[*place].asset == asset));
+        if own.len() >= MOST_UNDOABLE {
+            undoable.remove(own[0]);
+        }
+        undoable.push(hedge);
+        hedge.counted
+    }
+
+    /// Takes back what a hedge counted, and counts the later ones as they would have been without it.
+    fn undo(&mut self, place: usize, held: i128) -> i128 {
+        let Undoable { asset, sides: (other, change), before, counted, .. } =
+            self.desk.undoable.remove(place);
+        let later = &mut self.desk.undoable[place..];
+        // Its opposite may be a deal of its own, which closes what swaps have opened since.
+        let flat = if change < 0 { before.min(0) } else { before.max(0) };
+        let closes = up_to(-change, flat - held + later.iter().map(|it| it.counted).sum::<i128>());
+        if closes.abs() > counted.abs() {
+            return closes;
+        }
+        let worth =
+            self.assets.get(&asset).and_then(|held| held.mark).map_or(0, |mark| value_of(other, mark));
+        let mut moved = -counted;
+        for hedge in later {
+            (hedge.before, hedge.mirror) = (hedge.before + moved, hedge.mirror + worth);
+            let anew = hedge.still_to_move();
+            moved += anew - std::mem::replace(&mut hedge.counted, anew);
+        }
+        moved
     }
 }
 
@@ -263,8 +290,7 @@ mod tests {
 
     const PAID: [Step; 3] = [Swap("EUR", 800), Hub("USD", -800), Buy("EUR", "USD", 800)];
 
-    #[test]
-    fn a_hedge_and_its_opposite_change_nothing_after_any_three_steps() {
+    fn histories() -> impl Iterator<Item = [Step; 3]> {
         let steps = [300, 800, -300, -800].map(|it| {
             [
                 Swap("EUR", it),
@@ -275,9 +301,14 @@ mod tests {
                 Buy("KES", "USD", it),
             ]
         });
-        let steps = steps.as_flattened();
-        for index in 0..steps.len().pow(3) {
-            let history = [0, 1, 2].map(|place| steps[index / steps.len().pow(place) % steps.len()]);
+        let steps = steps.concat();
+        (0..steps.len().pow(3))
+            .map(move |index| [0, 1, 2].map(|place| steps[index / steps.len().pow(place) % steps.len()]))
+    }
+
+    #[test]
+    fn a_hedge_and_its_opposite_change_nothing_after_any_three_steps() {
+        for history in histories() {
             for (asset, against, amount) in [("EUR", "USD", 500), ("EUR", "USD", -500), ("USD", "EUR", 2000)]
             {
                 let slip = [amount, -amount].map(|it| Buy(asset, against, it));
@@ -287,10 +318,38 @@ mod tests {
     }
 
     #[test]
+    fn a_slip_is_undone_after_the_right_hedges_too() {
+        let rights: [&[Step]; 4] = [
+            &[Buy("EUR", "USD", 50)],
+            &[Buy("EUR", "USD", -700)],
+            &[Buy("KES", "USD", 500)],
+            &[Buy("EUR", "USD", 400), Buy("KES", "USD", -200), Buy("EUR", "KES", 100)],
+        ];
+        for history in histories() {
+            for (right, amount) in rights.into_iter().flat_map(|it| [(it, 500), (it, -500)]) {
+                let [slip, undo] = [amount, -amount].map(|it| [Buy("EUR", "USD", it)]);
+                let mended = [&history[..], &slip, right, &undo].concat();
+                assert_eq!(after(&mended), after(&[&history, right].concat()), "{mended:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn two_slips_are_undone_in_either_order() {
+        for history in histories() {
+            for amounts in [[500, 900, -500, -900], [500, 900, -900, -500], [-500, 900, 500, -900]] {
+                let mended = [&history[..], &amounts.map(|it| Buy("EUR", "USD", it))].concat();
+                assert_eq!(after(&mended), after(&history), "{mended:?}");
+            }
+        }
+    }
+
+    #[test]
     fn an_opposite_counts_in_full_if_it_closes_a_position_or_the_purchase_has_come() {
         let then = |steps: &[Step]| after(&[&PAID, steps, &[Buy("EUR", "USD", -800)]].concat());
         assert_eq!(then(&[Swap("EUR", 100)]), [-900, 100, 0, 0]);
         assert_eq!(then(&[Swap("EUR", -800)]), [0, 0, 0, 800]);
+        assert_eq!(then(&[Swap("EUR", -800), Buy("EUR", "USD", -400)]), [-400, 400, -400, 1200]);
         assert_eq!(then(&[Hub("EUR", 800)]), [-800, 800, -800, 800]);
     }
 

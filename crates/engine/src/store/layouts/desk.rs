@@ -9,14 +9,16 @@ layout!(
         trades: Option<Trades>,
         undelivered: BTreeMap<Name, i128>,
         made: BTreeMap<Name, Made>,
-        #[since(5, BTreeMap::new())]
-        undoable: BTreeMap<Name, Undoable>,
+        #[since(5, Vec::new())]
+        undoable: Vec<Undoable>,
     }
 );
 layout!(
     struct Undoable {
+        asset: Name,
         sides: (i128, i128),
         before: i128,
+        mirror: i128,
         counted: i128,
     }
 );
