@@ -121,8 +121,10 @@ async fn latest_begun(api: &Api, order: Order) -> Result<Option<Payment>, ApiErr
 
 fn latest_ended(history: &HistoryReader, order: &Order) -> io::Result<Option<Payment>> {
     let since = WallTime(wall_time().0.saturating_sub(LATELY.as_millis() as u64));
+    // A remittance's row is written again with each status, however long ago it went.
+    let is_recent = |payment: &Payment| payment.ended_at.is_none_or(|at| at >= since);
     let like = |entry: &Entry| match Activity::open(&entry.value, &history.day_keys()) {
-        Ok(Activity::Sent(payment)) if is_like(order, &payment) => Some(*payment),
+        Ok(Activity::Sent(payment)) if is_recent(&payment) && is_like(order, &payment) => Some(*payment),
         _ => None,
     };
     let (mut found, mut before) = (None, None);
