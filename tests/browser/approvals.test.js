@@ -116,6 +116,28 @@ test("an approved payroll, refund or payout shows how it ended", async (t) => {
   await approve("Move 13.00", /approved by ann\s*$/);
 });
 
+test("an approver reads any script, and learns how a payment ended whatever its key", async (t) => {
+  const page = await pageOf(t, ann.token, "Approvals");
+  const [name, memo, odd] = ["प्रिया शर्मा", "ค่าเช่าบ้าน", 'ค่า\u00a0"\\u{41}'];
+  const ask = (path, body) => assert.rejects(west.call("POST", `/v1/accounts/amina/${path}`, body), /approv/);
+  async function approve(hasText, outcome, words = "") {
+    const row = page.locator("#approval-list tr", { hasText });
+    await row.getByRole("button", { name: "Approve" }).click();
+    await shown(page, "dialog", words);
+    await confirm(page, "Approve");
+    await eventually(async () => assert.match(await row.innerText(), outcome));
+  }
+  const to = `${bruno.address}x`;
+  await ask("payments", { key: odd, to, amount: "14" });
+  await approve("Pay 14.00", /nothing arrived/);
+  for (const row of [1, 2]) await ask("payments", { key: `${odd}/${row}`, to, amount: "15" });
+  await approve("30.00 USD in all", /0 of 2 arrived/, 'under the key "ค่า');
+  await ask("payouts", { key: odd, to: east.key, amount: "16" });
+  await approve("Move 16.00", /it came back/);
+  await ask("payments", { key: "names", to, amount: "17", memo, payee: { name } });
+  await approve("Pay 17.00", /nothing arrived/, new RegExp(`${name}.*${memo}`));
+});
+
 test("a payment has the fee that its quote shows", async (t) => {
   const page = await pageOf(t, west.token, "Pay");
   await shown(page, "#balances", "Account");

@@ -4,6 +4,7 @@
 //! the request pass, refuses it, or keeps it. An approval and the request that it lets through commit together.
 
 mod approval;
+mod legible;
 mod need;
 mod old_rejections;
 mod policy;
@@ -13,6 +14,7 @@ mod state;
 mod waiting;
 
 pub use approval::{Approval, ApprovalState, KeyUse, Meaning, Notice, Row};
+pub use legible::continues_word;
 pub use need::{Need, Who};
 pub use old_rejections::OldRejections;
 pub use policy::{Policy, Purse};

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallow_money::{Name, Total};
 use tallow_wire::{WallTime, encode, encoded_length, sha256};
 
+use crate::legible::legible;
 use crate::{Approval, ApprovalState, Caller, Meaning, Request};
 
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -95,15 +96,17 @@ impl Waiting {
             by: self.caller.name(),
             at: self.at,
             expires_at: self.at + LIFETIME,
-            summary: self.meaning.summary.clone(),
-            details: self.meaning.details.clone(),
+            summary: legible(&self.meaning.summary),
+            details: self.meaning.details.iter().map(|line| legible(line)).collect(),
             decided_by: self.cleared_by,
             ended_at: None,
         }
     }
 
     pub fn shown(&self) -> Approval {
-        Approval { details: [&self.meaning.details[..], &self.meaning.personal].concat(), ..self.approval() }
+        let mut shown = self.approval();
+        shown.details.extend(self.meaning.personal.iter().map(|line| legible(line)));
+        shown
     }
 
     pub fn size(&self) -> usize {
@@ -203,13 +206,13 @@ impl Table {
         rows.iter().for_each(|(_, row)| *totals.entry(row.asset).or_default() += row.amount);
         let totals =
             Vec::from_iter(totals.iter().map(|(asset, total)| format!("{total} {asset}"))).join(" and ");
-        let summary = format!("Make {} {}: {totals} in all", rows.len(), row.file);
+        let summary = format!("Make {} {}: {totals} in all", rows.len(), legible(&row.file));
         rows.sort_by_key(|(_, row)| std::cmp::Reverse(row.amount));
         let rest = (rows.len() > ROWS_SHOWN).then(|| {
             format!("and {} that are no larger: `tallow approvals {id}` lists all", rows.len() - ROWS_SHOWN)
         });
         let details =
-            rows.iter().take(ROWS_SHOWN).map(|(it, _)| it.meaning.summary.clone()).chain(rest).collect();
+            rows.iter().take(ROWS_SHOWN).map(|(it, _)| legible(&it.meaning.summary)).chain(rest).collect();
         Some(Approval { id, summary, details, ..first.approval() })
     }
 

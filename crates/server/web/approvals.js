@@ -66,6 +66,17 @@ async function endedUnder(account, prefix, since, count) {
   return own.sort((one, other) => one.at - other.at).slice(0, count);
 }
 
+/** @type {Record<string, string>} */
+const ESCAPES = { 0: "\0", n: "\n", r: "\r", t: "\t" };
+
+/** The node's escapes are Rust's, and not JSON's. @param {string} quoted */
+const unquote = (quoted) =>
+  quoted
+    .slice(1, -1)
+    .replace(/\\(?:u\{(\w+)\}|(.))/g, (_, hex, letter) =>
+      hex ? String.fromCodePoint(parseInt(hex, 16)) : (ESCAPES[letter] ?? letter),
+    );
+
 /** An approval only begins to move money, and names it only in its words. @param {Api.Approval} approval @returns {Promise<Sequel>} */
 async function sequelOf({ summary, details, at, ended_at: endedAt }) {
   const since = endedAt ?? at;
@@ -76,11 +87,11 @@ async function sequelOf({ summary, details, at, ended_at: endedAt }) {
     /^Make (\d+) payments from (\S+) under the key (".*"): /.exec(summary) ?? [];
   if (verb === "Pay")
     return ofPayment(
-      await call(`${accountPath(payer)}/payments?${new URLSearchParams({ key: JSON.parse(key) })}`),
+      await call(`${accountPath(payer)}/payments?${new URLSearchParams({ key: unquote(key) })}`),
     );
   if (verb === "Move") {
     const [account, prefix] = payer.includes(" ") ? ["_node", "capital:"] : [payer, ""];
-    const reference = prefix + JSON.parse(key);
+    const reference = prefix + unquote(key);
     const found = await search(account, { kind: "payout", reference, since: String(since) });
     const state = found.find(({ payout }) => payout?.key === reference)?.payout?.state ?? "pending";
     const words = typeof state === "object" ? "it came back" : state === "paid" ? "" : state;
@@ -99,7 +110,7 @@ async function sequelOf({ summary, details, at, ended_at: endedAt }) {
     return { words: "run the file again to see what arrived", isSettled: true };
   if (!file) return { words: "", isSettled: true };
   const rows = Number(count);
-  const ended = (await endedUnder(employer, `${JSON.parse(file)}/`, since, rows)).map(ofPayment);
+  const ended = (await endedUnder(employer, `${unquote(file)}/`, since, rows)).map(ofPayment);
   const arrived = ended.filter(({ words }) => !words).length;
   const isSettled = ended.filter((it) => it.isSettled).length === rows;
   return { words: arrived < rows ? `${arrived} of ${rows} arrived` : "", isSettled, rows };

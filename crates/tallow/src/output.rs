@@ -12,6 +12,7 @@ use clap::Args;
 use comfy_table::{Table, presets};
 use indicatif::ProgressBar;
 use serde::Serialize;
+use tallow_oversight::continues_word;
 use tallow_wire::WallTime;
 
 use crate::exit::Exit;
@@ -92,7 +93,11 @@ fn layout<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Table 
 pub fn printable(text: &str) -> String {
     let mut shown = String::with_capacity(text.len());
     for c in text.chars() {
-        if matches!(c, ' '..='~') { shown.push(c) } else { shown.extend(c.escape_debug()) }
+        if matches!(c, ' '..='~') || continues_word(&shown, c) {
+            shown.push(c)
+        } else {
+            shown.extend(c.escape_debug())
+        }
     }
     shown
 }
