@@ -611,6 +611,7 @@ impl Machine for Node {
             self.request(cx, ticket, read);
         }
         self.repeat_lost_decisions(cx);
+        self.return_what_was_asked_back(cx);
         self.with_payments(|payments, host| payments.note_statuses(cx, host));
         self.poll_routes(cx);
         self.with_funding(cx, |funding, cx, parts| funding.end_round(cx, parts));

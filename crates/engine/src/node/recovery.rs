@@ -44,9 +44,11 @@ impl Node {
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
             Record::Untold(id, until, may_be_old) => self.payments.untold.replay(id, until, may_be_old),
-            Record::Restore(_) | Record::HeardSinceRestore(_) | Record::Takers(..) | Record::Exits(_) => {
-                self.payments.aftermath.replay(record)
-            }
+            Record::Restore(_)
+            | Record::HeardSinceRestore(_)
+            | Record::Takers(..)
+            | Record::AskedBack(..)
+            | Record::Exits(_) => self.payments.aftermath.replay(record),
             Record::Periods(periods) => self.periods = Some(periods),
             Record::Token(name, token) => self.oversight.replay_token(name, token),
             Record::Oversight(_) => unreachable!("its replay can fail, so the caller does that"),

@@ -10,7 +10,9 @@ use super::screening::{check_amount, stop_arrivals};
 use crate::business::{
     Disbursement, Id, Remit, RemittanceState, Review, ReviewState, SignedStatus, WayBack, check_name,
 };
+use crate::history::Receipt;
 use crate::request::{LONGEST_MEMO, Refusal, Reply, Ticket, check_key};
+use crate::store::Needs;
 
 const AWAITS_FINISH: Refusal =
     Refusal::Busy("the node has been restored: this waits for `tallow restore --finish`");
@@ -60,19 +62,29 @@ impl Node {
                 Ok(Some(Reply::Reviews(self.accounts.reviews.page_to_pay_out(account, after, limit))))
             }
             Remit::Take { id, key, amount } => {
-                match self.take(cx, (account, id), key, amount) {
-                    // Its key has been noted, so it waits for the disk.
-                    Err(refusal) if refusal == AWAITS_FINISH && ticket != Ticket::APPROVED => {
-                        self.gate.reply(cx, ticket, Err(refusal));
-                        Ok(None)
-                    }
-                    taken => taken.map(shown),
-                }
+                let answer = self.take(cx, (account, id), key, amount).map(shown);
+                self.await_disk_if_noted(cx, ticket, answer)
             }
             Remit::PaidOut { id, reference } => self.note_paid_out(cx, (account, id), reference).map(shown),
             Remit::Return { id, reason, way, seen, wait } => {
-                self.give_back(cx, ticket, (account, id), (reason, seen), way, wait)
+                let answer = self.give_back(cx, ticket, (account, id), (reason, seen), way, wait);
+                self.await_disk_if_noted(cx, ticket, answer)
             }
+        }
+    }
+
+    fn await_disk_if_noted(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        answer: Result<Option<Reply>, Refusal>,
+    ) -> Result<Option<Reply>, Refusal> {
+        match answer {
+            Err(refusal) if refusal == AWAITS_FINISH && ticket != Ticket::APPROVED => {
+                self.gate.reply(cx, ticket, Err(refusal));
+                Ok(None)
+            }
+            answer => answer,
         }
     }
 
@@ -162,6 +174,14 @@ impl Node {
                     "it has been taken, and its payee may have the money: ask whoever took it, and only then return it as taken".into(),
                 ));
             }
+            _ if self.payments.aftermath.is_restoring()
+                && way.to.is_none()
+                && Receipt::of_any_account(cx, id).is_some_and(|it| it.is_from(self.id)) =>
+            {
+                self.accounts.policies.check_not_frozen(account)?;
+                self.payments.aftermath.ask_back(cx, id.bytes, (RemittanceState::Returned, reason));
+                return Err(AWAITS_FINISH);
+            }
             _ => payout.advance(RemittanceState::Returned, reason, cx.now.wall),
         }
         self.check_may_decide(account, id)?;
@@ -190,6 +210,24 @@ impl Node {
         }
     }
 
+    /// What the finish has left to the operator stays where it is.
+    pub(super) fn return_what_was_asked_back(&mut self, cx: &mut Context<'_>) {
+        while !self.payments.may_have_old_books()
+            && let Some(id) = self.payments.aftermath.next_asked_back()
+            && !Needs::awaits_receipt(cx, id)
+        {
+            let ((state, note), id) = (self.payments.aftermath.take_asked_back(cx, id), Id { bytes: id });
+            let account = Receipt::of_any_account(cx, id).expect("a review has its receipt").account;
+            if let Ok((review, mut payout)) = find(cx, account, id)
+                && review.state == ReviewState::Held
+            {
+                payout.advance(state, note, cx.now.wall);
+                let review = Review { payout: Some(payout.into()), ..review };
+                self.with_payments(|payments, host| payments.return_to_origin(cx, host, &review));
+            }
+        }
+    }
+
     /// Before anybody's request lets a review leave `held`.
     pub(super) fn check_is_latest(&self, id: Id) -> Result<(), Refusal> {
         if self.payments.untold.may_be_old(id) {
@@ -205,7 +243,7 @@ impl Node {
         if self.payments.aftermath.is_restoring() {
             return Err(AWAITS_FINISH);
         }
-        if self.payments.may_have_old_books() {
+        if self.payments.may_have_old_books() || self.payments.aftermath.is_asked_back(id.bytes) {
             return Err(Refusal::Busy("the node's books may be old, and later ones may have decided on it"));
         }
         self.accounts.policies.check_not_frozen(account)

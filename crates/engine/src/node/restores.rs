@@ -181,7 +181,8 @@ impl Node {
             let (mut review, keys) = (old.clone(), takers.get(&old.id.bytes)?);
             let payout = review.payout.as_mut().filter(|it| it.key.is_none())?;
             payout.key = keys.first().filter(|_| keys.len() == 1).cloned();
-            let is_unknown = keys.len() > 1 || may_lack_returns;
+            let claims = keys.len() + usize::from(self.payments.aftermath.is_asked_back(old.id.bytes));
+            let is_unknown = claims > 1 || may_lack_returns;
             payout.screened |= is_unknown && payout.state == RemittanceState::Waiting;
             (review != *old).then_some(review)
         };

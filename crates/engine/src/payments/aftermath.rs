@@ -7,7 +7,7 @@ use tallow_journal::{Context, EntryKey, Urgency};
 use tallow_wire::{PublicKey, WallTime};
 
 use super::Exits;
-use crate::business::Invoice;
+use crate::business::{Invoice, RemittanceState};
 use crate::refusal::Refusal;
 use crate::store::{Record, Restore};
 
@@ -22,6 +22,8 @@ pub(crate) struct Aftermath {
     heard: BTreeSet<PublicKey>,
     /// Until the finish: what the books had waiting to be paid out, and up to two keys that have asked to take each.
     takers: BTreeMap<EntryKey, Vec<String>>,
+    /// Those of them that came from this node, and are to go back after the finish: as what, and with which reason.
+    asked_back: BTreeMap<EntryKey, (RemittanceState, String)>,
     pub exits: Exits,
     /// While a request that has waited for approval is carried out: when it was made.
     pub asked_at: Option<WallTime>,
@@ -40,6 +42,8 @@ impl Aftermath {
             }
             Record::HeardSinceRestore(peer) => _ = self.heard.insert(peer),
             Record::Takers(id, keys) => _ = self.takers.insert(id, keys),
+            Record::AskedBack(id, Some(decision)) => _ = self.asked_back.insert(id, decision),
+            Record::AskedBack(id, None) => _ = self.asked_back.remove(&id),
             Record::Exits(count) => self.exits.replay(count),
             other => unreachable!("{other:?} is not about a restore"),
         }
@@ -50,6 +54,7 @@ impl Aftermath {
             .chain(self.exits.checkpoint())
             .chain(self.heard.iter().map(|peer| Record::HeardSinceRestore(*peer)))
             .chain(self.takers.iter().map(|(id, keys)| Record::Takers(*id, keys.clone())))
+            .chain(self.asked_back.iter().map(|(id, it)| Record::AskedBack(*id, Some(it.clone()))))
     }
 
     fn write(&mut self, cx: &mut Context<'_>, record: Record<'_>) {
@@ -158,6 +163,27 @@ impl Aftermath {
 
     pub fn has_taker(&self, id: EntryKey) -> bool {
         self.takers.get(&id).is_some_and(|keys| !keys.is_empty())
+    }
+
+    /// For a remittance from this node. No other sender's books are there to show that the lost ones had decided so.
+    pub fn ask_back(&mut self, cx: &mut Context<'_>, id: EntryKey, decision: (RemittanceState, String)) {
+        if self.takers.contains_key(&id) && !self.is_asked_back(id) {
+            self.write(cx, Record::AskedBack(id, Some(decision)));
+        }
+    }
+
+    pub fn is_asked_back(&self, id: EntryKey) -> bool {
+        self.asked_back.contains_key(&id)
+    }
+
+    pub fn next_asked_back(&self) -> Option<EntryKey> {
+        self.asked_back.keys().next().copied()
+    }
+
+    pub fn take_asked_back(&mut self, cx: &mut Context<'_>, id: EntryKey) -> (RemittanceState, String) {
+        let decision = self.asked_back[&id].clone();
+        self.write(cx, Record::AskedBack(id, None));
+        decision
     }
 
     /// Returns whether the lost books may have let this key take it.

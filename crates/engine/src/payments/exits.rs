@@ -7,7 +7,7 @@ use crate::funding::ExitsAtHubs;
 use crate::store::{ExitCount, Record, Search};
 
 /// An exit is a payment that leaves Tallow, or a later try, of which an earlier try's receiver may know nothing.
-/// So is a return to another node. A hub has its number before it leaves, or else the store has its key.
+/// So is a return. A hub has its number before it leaves, or else the store has its key.
 /// Until restored books have found as many as the hubs have counted, nothing goes by itself that could repeat one.
 #[derive(Debug, Default)]
 pub(crate) struct Exits {

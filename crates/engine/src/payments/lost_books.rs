@@ -6,7 +6,6 @@ use tallow_ilp::Code;
 use tallow_journal::backup::POLL;
 use tallow_journal::{BackedUp, Context, EntryKey};
 use tallow_money::{Round, Total};
-use tallow_wire::NodeId;
 
 use super::corridor::MAX_PAUSE;
 use super::envelope::{Earlier, Tally};
@@ -152,17 +151,12 @@ impl Progress {
 impl Sending {
     /// When to look again, if it may send nothing yet. Nobody would know the repeat of an exit, and what the node sends
     /// back could be paid out by books that have lost that decision.
-    pub(super) fn awaits_backup(
-        &mut self,
-        cx: &mut Context<'_>,
-        exits: &mut Exits,
-        home: NodeId,
-    ) -> Option<Duration> {
+    pub(super) fn awaits_backup(&mut self, cx: &mut Context<'_>, exits: &mut Exits) -> Option<Duration> {
         let is_return = self.progress.payment.order.account.as_str() == OWN_ACCOUNT;
         let progress = &self.progress;
         // After `backup off`, or from an old copy of the store, only a hub's count shows that something went back.
         let goes_back = progress.recall.is_some() || is_return && progress.payment.order.is_way_back();
-        let is_exit = progress.is_exit() || goes_back && progress.exit().0 != home;
+        let is_exit = progress.is_exit() || goes_back;
         let is_outside = progress.outside.is_some();
         if !(is_return || is_exit) || self.is_closing(cx.now.time) {
             return None;

@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey};
 use tallow_money::Total;
-use tallow_wire::{ExchangeKey, SecretKey, Signature, sha256};
+use tallow_wire::{ExchangeKey, NodeId, SecretKey, Signature, sha256};
 
 use super::Payments;
 use super::host::Host;
 use super::notes::{Answer, Asker, Note};
 use super::untold::PER_NOTE;
 use crate::address::Address;
-use crate::business::{PaymentStatus, RemittanceState, Review, ReviewState, SignedStatus};
+use crate::business::{Disbursement, PaymentStatus, RemittanceState, Review, ReviewState, SignedStatus};
 use crate::history::{Activity, News, Payment, Receipt};
 use crate::origin::{Origin, Recall};
 use crate::request::LONGEST_MEMO;
@@ -76,21 +76,26 @@ impl Payments {
         {
             return Answer::OnlyPieces;
         }
-        let Some(receipt) = whole_receipt(cx, &recall.id.bytes)
-            .filter(|it| is_senders(it) && !self.may_have_old_books() && !self.untold.may_be_old(recall.id))
-        else {
+        let Some(receipt) = whole_receipt(cx, &recall.id.bytes).filter(is_senders) else {
             return Answer::Unknown;
         };
+        if self.may_have_old_books() || self.untold.may_be_old(recall.id) {
+            if cancels
+                && receipt.is_from(host.parts.id)
+                && Review::find(cx, receipt.account, recall.id)
+                    .is_ok_and(|it| it.payout.is_some_and(|it| it.may_be_cancelled()))
+            {
+                self.aftermath.ask_back(cx, recall.id.bytes, (RemittanceState::Cancelled, String::new()));
+            }
+            return Answer::Unknown;
+        }
         if receipt.payee.is_none() {
             let review = Review::find(cx, receipt.account, recall.id);
             return Answer::GoesBack(review.is_ok_and(|it| it.goes_to_origin));
         }
         if cancels
             && let Ok(mut review) = Review::find(cx, receipt.account, recall.id)
-            && let Some(payout) = review
-                .payout
-                .as_mut()
-                .filter(|it| it.state == RemittanceState::Waiting && !it.screened && it.key.is_none())
+            && let Some(payout) = review.payout.as_mut().filter(|it| it.may_be_cancelled())
         {
             payout.advance(RemittanceState::Cancelled, String::new(), cx.now.wall);
             self.return_to_origin(cx, host, &review);
@@ -257,6 +262,18 @@ pub(super) enum Heard {
     /// Its payment has yet to end, or is coming back.
     Early,
     False,
+}
+
+impl Disbursement {
+    fn may_be_cancelled(&self) -> bool {
+        self.state == RemittanceState::Waiting && !self.screened && self.key.is_none()
+    }
+}
+
+impl Receipt {
+    pub(crate) fn is_from(&self, node: NodeId) -> bool {
+        self.origin.as_ref().is_some_and(|it| it.node == node)
+    }
 }
 
 impl Payment {

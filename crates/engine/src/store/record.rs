@@ -17,7 +17,7 @@ use super::{
     StakeRecord, Sums, UnpaidList,
 };
 use crate::band::{Move, Watched};
-use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, Review, Tariff};
+use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, RemittanceState, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
 use crate::history::{Payment, Payout};
 use crate::origin::{Recall, Voucher};
@@ -85,6 +85,8 @@ pub(crate) enum Record<'a> {
     Exits(super::ExitCount),
     /// The keys that have asked, during a restore, to take a review that came with it.
     Takers(EntryKey, Vec<String>),
+    /// The cancellation or return that was asked, during a restore, of such a review from this node. `None` ends it.
+    AskedBack(EntryKey, Option<(RemittanceState, String)>),
     Payment(Cow<'a, Progress>),
     PaymentEnded(EntryKey),
     /// In these five, `None` ends the entry.

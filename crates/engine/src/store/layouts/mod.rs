@@ -102,6 +102,7 @@ layout!(enum<'a> Record<'a> {
     206 => Restore(restore: Restore),
     207 => HeardSinceRestore(peer: PublicKey),
     208 => Takers(id: EntryKey, keys: Vec<String>),
+    205 => AskedBack(id: EntryKey, decision: Option<(crate::business::RemittanceState, String)>),
     209 => Exits(count: crate::store::ExitCount),
     110 => Untold(id: EntryKey, until: Option<WallTime>, may_be_old: bool),
     85 => Posting { from: Side, to: Side, method: Method, amount: Total },
