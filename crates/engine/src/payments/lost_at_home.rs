@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Name, Total};
+use tallow_wire::NodeId;
 
 use super::aftermath::Aftermath;
 use super::host::Host;
@@ -139,16 +140,11 @@ impl Payments {
         let sending = self.sending.get_mut(&key).expect("it is undecided");
         match ruling {
             Ruling::Send => sending.progress.repeat = Repeat::Maybe,
-            Ruling::Charge(paid) if paid == Paid::default() => {
+            Ruling::Charge(paid) => {
+                sending.progress.check_no_figures(paid)?;
                 (sending.progress.repeat, sending.progress.is_stopped) = (Repeat::Resumed, false);
                 (sending.taken_at, sending.taken_on) = (cx.now.time, cx.now.wall);
                 sending.restart_clock(cx);
-            }
-            Ruling::Charge(_) => {
-                let Order { account, key, .. } = &sending.progress.payment.order;
-                return Err(Refusal::Invalid(format!(
-                    "payment {key:?} of account {account} goes to this node, so its line takes no figures"
-                )));
             }
         }
         sending.record(cx);
@@ -180,6 +176,22 @@ impl Sending {
 }
 
 impl Progress {
+    /// Whether it is an outside payment that this node's own receiver takes.
+    pub(super) fn is_to_own_pointer(&self, home: NodeId) -> bool {
+        self.outside.as_ref().and_then(|it| it.tallow_receiver()).is_some_and(|to| to.node == home)
+    }
+
+    /// The lost books' receipt is made again, so it is known what arrives.
+    pub(super) fn check_no_figures(&self, paid: Paid) -> Result<(), Refusal> {
+        let Order { account, key, .. } = &self.payment.order;
+        if paid != Paid::default() {
+            return Err(Refusal::Invalid(format!(
+                "payment {key:?} of account {account} goes to this node, so its line takes no figures"
+            )));
+        }
+        Ok(())
+    }
+
     pub(super) fn is_undecided_at_home(&self) -> bool {
         self.waits_as(Repeat::Undecided)
     }

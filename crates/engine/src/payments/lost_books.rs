@@ -85,7 +85,7 @@ impl Payments {
         if sending.progress.sends_no_more() {
             return;
         }
-        if sending.progress.outside.is_some() {
+        if sending.progress.outside.is_some() && !sending.progress.is_to_own_pointer(host.parts.id) {
             sending.progress.reached = sending.progress.principal();
             return self.report_forgotten(cx, host, sending);
         }

@@ -18,7 +18,7 @@ use crate::business::Id;
 use crate::history::{Activity, Failure, OWN_ACCOUNT, Payment, PaymentState};
 use crate::payments::host::Host;
 use crate::request::{
-    Doubt, Order, Output, Paid, PendingCursor, Purpose, Refusal, Reply, Ticket, check_new_key,
+    Doubt, Order, Output, Paid, PendingCursor, Purpose, Refusal, Reply, Ruling, Ticket, check_new_key,
 };
 use crate::store::{Record, Repeat, entry_key};
 use crate::timers::{DUE_PER_ROUND, Timer};
@@ -280,6 +280,9 @@ impl Payments {
         let is_repeat = doubt == Doubt::Charge && sending.progress.is_offering();
         if is_flying && doubt != Doubt::Reserve && !is_repeat {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
+        }
+        if doubt == Doubt::Charge && sending.is_made_again_by_charge() {
+            return self.decide(cx, host, Id { bytes: entry }, Ruling::Charge(Paid::default())).map(Some);
         }
         if doubt == Doubt::Charge && sending.awaits_word_on_lost_books() {
             return self.charge_lost(cx, host, entry, Paid::default()).map(Some);

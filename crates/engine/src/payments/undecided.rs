@@ -53,6 +53,11 @@ impl Payments {
             return Err(Refusal::NotFound(format!("no payment {id} waits for a decision")));
         };
         let Order { account, key, .. } = sending.progress.payment.order.clone();
+        if sending.is_made_again_by_charge() && cx.journal.is_restoring() {
+            return Err(Refusal::Invalid(
+                "it goes to this node, and is decided after `tallow restore --finish`".into(),
+            ));
+        }
         if sending.progress.is_undecided_at_home() {
             self.decide_at_home(cx, id.bytes, ruling)?;
             return self.find(cx, account, &key);
@@ -87,7 +92,7 @@ impl Payments {
 
     /// An outside one that is abandoned instead has all of its amount in doubt.
     pub(super) fn doubt_if_undecided(&mut self, sending: &mut Sending) {
-        if self.undecided.remove(&sending.cursor()) && sending.progress.outside.is_some() {
+        if self.undecided.remove(&sending.cursor()) && sending.awaits_word_on_lost_books() {
             sending.progress.doubt_all();
         }
     }
@@ -97,6 +102,11 @@ impl Sending {
     pub(super) fn is_undecided(&self) -> bool {
         self.progress.outside.as_ref().is_some_and(|outside| outside.stage == Stage::Undecided)
             || self.progress.is_undecided_at_home()
+    }
+
+    /// For an outside payment. Its receipt was lost with it, so a charge alone would reach nobody.
+    pub(super) fn is_made_again_by_charge(&self) -> bool {
+        self.progress.outside.is_some() && self.progress.is_undecided_at_home()
     }
 
     pub(super) fn cursor(&self) -> PendingCursor {

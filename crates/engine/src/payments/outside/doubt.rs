@@ -79,7 +79,12 @@ impl Outside {
 
     /// Whether its packets reach the receiver through an account's ILP client, and not at a Tallow node's own receiver.
     pub(super) fn has_carrier(&self) -> bool {
-        !Address::split(&self.details.destination).is_some_and(|(_, rest)| rest.starts_with(INVITATION_MARK))
+        self.tallow_receiver().is_none()
+    }
+
+    pub(in crate::payments) fn tallow_receiver(&self) -> Option<Address> {
+        let (to, rest) = Address::split(&self.details.destination)?;
+        rest.starts_with(INVITATION_MARK).then_some(to)
     }
 
     fn share(&mut self) {
