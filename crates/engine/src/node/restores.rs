@@ -44,7 +44,7 @@ impl Node {
                 payments.aftermath.expect_takers(cx, review.id.bytes);
             }
         }
-        if payments.aftermath.expects_repeats(cx.now.wall) && !payments.aftermath.is_restoring() {
+        if payments.aftermath.expects_repeats(cx.now.wall) {
             payments.lost_statuses.seek();
         }
         self.follow_lost_swaps(cx);

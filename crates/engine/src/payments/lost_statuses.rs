@@ -55,7 +55,9 @@ struct Questions {
 }
 
 impl LostStatuses {
+    /// From the start, so that no question waits out a pause that it had before.
     pub fn seek(&mut self) {
+        *self = Self::default();
         self.0.iter_mut().for_each(|it| it.place = Some(0));
     }
 
