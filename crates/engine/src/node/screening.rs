@@ -7,7 +7,7 @@ use tallow_money::{Name, Total};
 
 use super::Node;
 use crate::accounts::Cause;
-use crate::business::{Id, Invoice, RemittanceState, Review, ReviewState, WayBack};
+use crate::business::{Earnings, Id, Invoice, RemittanceState, Review, ReviewState, WayBack};
 use crate::history::{Activity, Credit, Receipt, has_just_begun, own_account};
 use crate::request::{Refusal, Reply, Ticket};
 use crate::store::{OwnDoubt, PayoutDoubt, Side};
@@ -191,7 +191,7 @@ impl Node {
         }
         if let Some(Activity::Return(row)) = Activity::find(cx, &id.bytes) {
             if row.doubt_id() == id {
-                return self.drop_credited_return(cx, review, &way).map(Some);
+                return self.drop_credited_return(cx, review, &row, &way).map(Some);
             }
             return invalid(
                 "this is the account's own payment, which came back: reopen the account or make room, and release it",
@@ -230,6 +230,7 @@ impl Node {
         &mut self,
         cx: &mut Context<'_>,
         mut review: Review,
+        row: &Credit,
         way: &WayBack,
     ) -> Result<Reply, Refusal> {
         if way.to.is_some() || way.minimum.is_some() {
@@ -240,6 +241,11 @@ impl Node {
         if std::mem::replace(&mut review.state, ReviewState::Returned) == ReviewState::Held {
             let (held, sum) = (Side::Held(review.account), (review.method, review.amount));
             self.accounts.post(cx, held, Side::Equity, sum, Cause::CreditedReturn(&review));
+            // The charge stands after all.
+            if let Some(charge) = Credit::unproven(row.account, &row.key).find(cx) {
+                let recovered = charge.min(review.amount).into();
+                self.books.earn(cx, review.method, Earnings { recovered, ..Earnings::default() });
+            }
         }
         Ok(Reply::Review(review.into()))
     }

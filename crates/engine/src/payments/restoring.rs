@@ -384,10 +384,13 @@ impl Host<'_> {
         let (method, own, gain) = (payment.order.from, Side::Customer(own_account()), -(amount - unproven));
         if gain != Signed::ZERO {
             self.parts.accounts.post(cx, own, Side::Equity, (method, gain), Cause::Underwriting(gain));
-            self.parts.books.earn(cx, method, Earnings { recovered: gain, ..Earnings::default() });
         }
         if unproven > Total::ZERO {
             self.parts.accounts.post(cx, Side::Equity, own, (method, unproven), Cause::LostReturn(unproven));
+            Credit::unproven(payment.order.account, &payment.order.key).write(cx, &unproven);
+        }
+        if amount > Total::ZERO {
+            self.parts.books.earn(cx, method, Earnings { recovered: -amount, ..Earnings::default() });
         }
         unproven
     }

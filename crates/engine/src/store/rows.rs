@@ -70,6 +70,11 @@ impl Credit {
         super::Memo::new(entry_key("credit counted by", account, key))
     }
 
+    /// How much of the review of this payment's return is a charge that was taken out of the income.
+    pub(crate) fn unproven(account: Name, key: &str) -> super::Memo<Total> {
+        super::Memo::new(entry_key("unproven return", account, key))
+    }
+
     /// For the row of a return: the id of the review for the part that such a credit may have given.
     pub(crate) fn doubt_id(&self) -> Id {
         Id { bytes: entry_key("doubted return", self.account, &self.key) }
