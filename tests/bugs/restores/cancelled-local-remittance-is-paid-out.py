@@ -25,7 +25,9 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     a.must("deposit", "20", "USD", "-a", "amina")
     net.main_hub.must("ledger", "deposit", a.invite, "20", "USD")
     a.must("backup", "set", store)
-    sent = a.must("pay", bureau, "20", "USD", "--atomic", "--payee-name", "Bruno", "--key", "k", "-a", "amina", "--json")
+    sent = a.must(
+        "pay", bureau, "20", "USD", "--atomic", "--payee-name", "Bruno", "--key", "k", "-a", "amina", "--json"
+    )
     time.sleep(7)
     cancel = ("payment", "k", "--cancel", "-a", "amina")
     if control:

@@ -21,7 +21,9 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     a.open_account("amina", "USD")
     a.must("deposit", "20", "USD", "-a", "amina")
     a.must("backup", "set", store)
-    sent = a.must("pay", bureau, "20", "USD", "--atomic", "--payee-name", "Bruno", "--key", "k", "-a", "amina", "--json")
+    sent = a.must(
+        "pay", bureau, "20", "USD", "--atomic", "--payee-name", "Bruno", "--key", "k", "-a", "amina", "--json"
+    )
     id = sent.json()["id"]
     take = ("remittance", "take", id, "-a", "bureau", "--key", "till")
     back: tuple[str, ...] = ("payment", "k", "--cancel", "-a", "amina")
@@ -59,7 +61,9 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     is_asked = listed == ([id] if "--off" in sys.argv or "--contested" in sys.argv else [])
     took = a.run(*take).code
     if "--contested" in sys.argv:
-        return is_asked and took == 3 and a.balance("amina") == 0, f"expected a review; it lists {listed}, take exits {took}"
+        return is_asked and took == 3 and a.balance(
+            "amina"
+        ) == 0, f"expected a review; it lists {listed}, take exits {took}"
     if "--off" in sys.argv:
         need("the operator's return", lambda: a.run("review", "return", id, "--account", "bureau").code == 0, 90)
     within(90, lambda: a.run("payment", "k", "-a", "amina", "--json").json()["outcome"] == "back")

@@ -34,7 +34,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     a.must("restore", "--finish")
     time.sleep(30)
     after, shown = "rent" in a.must("returns").out, a.run("payment", "rent")
-    return not after, f"listed before the finish: {before}, and 30 s after it: {after}; exit {shown.code}: {shown.last_line}"
+    return (
+        not after,
+        f"listed before the finish: {before}, and 30 s after it: {after}; exit {shown.code}: {shown.last_line}",
+    )
 
 
 run(case)

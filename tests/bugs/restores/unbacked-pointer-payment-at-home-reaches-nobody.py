@@ -24,7 +24,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     finish_and_charge(a)
     within(10, lambda: home.balance("shop") == 40)
     paid, got = 10000 - a.balance(), home.balance("shop")
-    return (paid, got) == (40, 40), f"expected the shop to have the 40; the customer paid {paid}, and the shop has {got}"
+    return (paid, got) == (
+        40,
+        40,
+    ), f"expected the shop to have the 40; the customer paid {paid}, and the shop has {got}"
 
 
 run(case)
