@@ -33,8 +33,10 @@ def case(net):
     return (
         home.balance("shop") == paid,
         "the shop to have what the customer paid",
-        f"the repeat {again['state']} ({again['failure']['message']}), and the charge exit {charge.code}; the customer paid {paid}, "
-        f"the shop has {home.balance('shop')}, and the operator's equity is {a.get('/v1/books')[0]['equity']}",
+        (
+            f"the repeat {again['state']} ({again['failure']['message']}), and the charge exit {charge.code}; the customer paid {paid}, "
+            f"the shop has {home.balance('shop')}, and the operator's equity is {a.get('/v1/books')[0]['equity']}"
+        ),
     )
 
 
