@@ -80,6 +80,13 @@ impl Payments {
         }
     }
 
+    /// For a new payment whose quote is gone. To ask this node would only use up its key.
+    pub(super) fn hold_if_at_home(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
+        if sending.progress.payment.order.to.address().is_some_and(|to| to.node == self.secrets.home) {
+            self.undecided.insert(sending.leave_to_operator(cx));
+        }
+    }
+
     /// What its receipt has taken, if it goes to this node and a restore may have lost some of that. A peer can still have
     /// the lost books' answers, which say more.
     pub(super) fn taken_at_home(&self, cx: &mut Context<'_>, progress: &Progress) -> Option<Total> {

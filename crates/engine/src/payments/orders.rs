@@ -110,6 +110,7 @@ impl Payments {
             sending.only_ask(cx, cause);
         } else if self.may_only_ask(cx, &sending.progress.payment.order) {
             sending.ask_only(cx);
+            self.hold_if_at_home(cx, &mut sending);
         } else {
             self.hold_if_retry_is_missing(cx, &mut sending, purpose);
         }
