@@ -73,7 +73,7 @@ Of 1,000 seeds from 770,001, one failed: 770519, with the words of 553038. There
 
 ## 5,000 more
 
-Six of the seeds from 1,000,001 failed at 7dddbd75. All but the first are in `connectors/untraced-worlds --open`, with 770519.
+Six of the seeds from 1,000,001 failed at 7dddbd75. They are traced below.
 
 | Seed | Shows | As far as is known |
 |---|---|---|
@@ -81,3 +81,35 @@ Six of the seeds from 1,000,001 failed at 7dddbd75. All but the first are in `co
 | 1000300 | An outside payment fails for want of its store, with nothing sent | The words of 620424. It fails at 4cf0f363 too |
 | 1002362, 1002707, 1002710 | A relay offers more time than its source gave | No sweep had shown it before [the extra time for a frozen hop](paused-source-swallows-delay.md). In the first, the next hop had just been taken over, and the offer is half a second beyond the witness's limit on that peer's clock. The other two look like flights from before a restart. Whether the node or the witness is wrong was not traced |
 | 1003292 | An outside receiver has one packet more than a complete payment delivered | Two nodes of that world replay. Who paid was not traced. It fails at 4cf0f363 too |
+
+## 12,500 more
+
+| Seeds | Build | Failed |
+|---|---|---|
+| 2,000,000 to 2,007,999 | caa9c29d | 8 |
+| 2,008,000 to 2,010,499 | f32d427f, with the node's fix and most of the changes below | 2 |
+| 2,010,000 to 2,012,499 | The same, with all of them | 1 |
+
+The goal of 20,000 clean seeds in a row was not reached. One cause was in the node: [2004580](better-rate-leaves-doubt-open.md). These were in the lab, and each seed passes with the changes. The changes wait for a second reader, and are not in the lab yet.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 1003292 | **Nobody paid twice but a hostile hop.** It passed a Reject back to the sender, and then replayed the packet with its own money. The customer was charged for the five packets that were counted | A packet that a replayer has had counts as its gift if the sender had a definite Reject before a connector was given it |
+| 1003292, later | A replayer had one packet given three times, and the world allowed one copy for each attempt | A further copy needs a new id or a `Forget` of its own, from a hostile peer |
+| 1002362, 1002707 | A jump of time had aged a clock's reading, and the node took 1 part in 2,000 of that age off a deadline. The witness took the shortened one for the node's own. In both the offer was within the source's | The latest expiry has that part put back |
+| 1002710 | A restarted sender gave a reimbursement the extra time. The journal keeps no destination, and the wait is at the sender's own cost | Allowed after a start. An outside packet still gets none |
+| 1000300 | The only point before the timeout came 0.7 s before a crash. A payment looks once a second, and needs a new point after a start | A point in a run's last second does not count |
+| 2001981 | A hop with every copy put back denied a packet, about 1 ms before its hub halted it. The receiver had the packet, the sender paid another, and the last node listed the first as unpaid. That is the stated limit of old books. 553038 and 770519 may be the same, and no longer fail | Only a packet that the hop had, and denied between that start and its halt, is excused |
+| 2000897 | The sender's own node refused a reimbursement at its position limit | Its operator withdraws that much, and the reimbursement must then pass |
+| 2003980 | What a short maker needed was under a cent, and was rounded down to nothing | It is rounded up |
+| 2004456, 2006233 | An overdue charged doubt was held for review with its return, as the reference says | The world demands exactly that amount in `held` |
+| 2007210 | The look for swallowed payments fell in the second act, whose own faults held a payment up | It is made only in the first |
+| 2007437 | The only way round two spent holds went back through the sender, which no route does | That is no way |
+| 2009755 | A crash took a Fulfill that followed a notice, and a hostile next hop then took the notice back. The witness had stopped following the flight | It follows it until the `Forget` |
+
+Two are open.
+
+| Seed | Shows | As far as is known |
+|---|---|---|
+| 2009849 | A reimbursement never passes | The last node refuses it for want of credit on its lane from the relay. A node of that world pumps and captures, which spends its holds. That it is this relay was not checked |
+| 2012376 | A node waits for a hub that should end its doubt | The words of 840827. Not traced |

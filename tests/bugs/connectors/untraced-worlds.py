@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 
-OPEN = [770519, 1000300, 1002362, 1002707, 1002710, 1003292]
+OPEN = [1000300, 1002362, 1002707, 1002710, 1003292, 2009849, 2012376]
 FOUND = OPEN if "--open" in sys.argv else [74, 86, 109, 552584, 553038, 553210, 555069, 555259, 1001919]
 SEEDS = [1] if "--control" in sys.argv else FOUND
 
