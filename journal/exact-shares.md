@@ -153,3 +153,38 @@ The share that was delivered moved by under 0.01 on the four seeds that have bot
 
 `shared-capital-looks-unfair` was once seen at 0.94, and the fixes for overload were suspected. That run was not reproduced: bbec5985 gives 0.984 and 4cf0f363 gives 0.976, both with those fixes.
 In the second, one lane had 2.9 times its share by the third cause, and one lane with five times would give about 0.94. So the dice are the likely reason. It now gives 0.994.
+
+## Twenty fresh seeds
+
+caa9c29d missed the index on 3 of 40 simulated runs, which were twenty fresh seeds of each network with eight of 60 nodes short. Traces of the worst gave four causes. Three rules were built, and **none was kept**. [The patch](three-more-leaks.patch) has them, each with a unit test that fails without it.
+
+| Seen on | Cause | Rule tried | Index on that seed |
+|---|---|---|---|
+| Default, 1007 | A lender that is advanced a packet leaves that batch's claims, so others get new money while it is owed | It stays among the claims | 0.953 to 0.994 |
+| Default, 1004 | One refused bundle takes all of the idle lanes' spare credit, 4,800 USD here. A draining account cannot repay them when they wake | While it drains, they give up only what is lacking | 0.931 to 0.984, with the first rule |
+| Default, 1019 | Heavy lanes are advanced new money past about 30 lenders that have had none | No weight passes such a lender | 0.912 to 0.994, with all three |
+| Operators', 1007 | The account counts as a thin relay for a moment, and a bundle borrows ten times its lane's share | None that passes the tests | |
+
+Each figure is one run. *Before* is caa9c29d, and *after* has the three rules, which were tuned on ten of the first 40 runs only.
+
+| Code, limits | Seeds | Index | Longest unfair wait, s | Mean share delivered |
+|---|---|---|---|---|
+| Before, default | 1001 to 1020 | 0.971, 0.987, 0.995, **0.931**, 0.986, 0.967, 0.953, 0.964, 0.961, 0.995, 0.987, 0.990, 0.992, 0.996, 0.957, 0.989, 0.984, 0.983, **0.912**, 0.951 | 20, 18, 23, 20, 5, 17, 19, 21, 18, 17, 14, 23, 4, 12, 21, 21, 17, 12, 24, 21 | 0.889 |
+| Before, operators' | 1001 to 1020 | 0.974, 0.983, 0.991, 0.984, 0.989, 0.982, **0.746**, 0.967, 0.987, 0.992, 0.982, 0.985, 0.971, 0.982, 0.995, 0.989, 0.983, 0.991, 0.957, 0.975 | 27, 27, 24, 29, 23, 27, 25, 27, 29, 25, 29, 27, 24, 28, 28, 28, 28, 26, 29, 26 | 0.835 |
+| Before, default | 1101 to 1106 | 0.993, 0.995, 0.991, 0.995, 0.992, 0.992 | 22, 22, 9, 25, 22, 17 | 0.896 |
+| Before, operators' | 1101 to 1105 | 0.994, 0.990, 0.995, 0.994, 0.967 | 22, 23, 23, 23, 27 | 0.842 |
+| After, default | 1101 to 1120 | 0.993, 0.999, 0.996, 0.997, 0.989, 0.993, 0.991, 0.996, 0.984, 0.994, 0.997, 0.993, 0.998, 0.989, 0.994, 0.993, 0.997, 0.993, 0.993, 0.988 | 22, 22, 18, 16, 20, 21, 21, 19, 21, 20, 8, 19, 17, 20, 20, 19, 20, 14, 20, 23 | 0.897 |
+| After, operators' | 1101 to 1120 | 0.996, 0.988, 0.994, 0.977, 0.993, 0.993, 0.996, 0.996, **0.903**, 0.990, 0.988, 0.985, 0.993, 0.975, 0.988, 0.992, 0.993, **0.944**, 0.992, 0.983 | 26, 27, 27, 27, 26, 26, 29, 26, 29, 27, 23, 24, 29, 29, 28, 26, 28, 29, 28, 28 | 0.838 |
+
+**The rules were not plainly better on fresh seeds.** They still missed on 2 runs of 40. Only those two were under 0.975, against 14 of the first 40 before, but those were other seeds. On the seeds that both ran, the two are about level. And on operators' 1109, caa9c29d gives 0.994 where the rules give 0.903. It was not run on the remaining seeds, for lack of time.
+
+On 1109 one lane got 11 USD where the meter's share was 1.6. The node counted it as asking, and the meter did not, probably because its target stood above its part of the capital. Little new money followed to even that out. The miss on 1118 was not traced.
+
+With the rules, the engine's tests, the lab's tests of short accounts and the random worlds passed. So did the scripts of short accounts in `scale`: `loans-skew-short-accounts` gave 0.979 and its `--core` form 0.981, against 0.991 and 0.962 as last recorded. No drill on real processes was run.
+
+Two more rules were built and dropped:
+
+- Exact shares for a thin relay too failed two tests of thin relays.
+- No asking back for bundles while only shares are paid in a draining account left a lane dry for 3.7 s in `f1_a_short_node_splits_its_money_fairly_and_no_lane_stalls`.
+
+Seen and not mended, on operators' 1008: savings are paid up to 2.4 s after they were shared, when other lanes ask. And an idle lender can be given its packet back and asked for it again every 400 ms.
