@@ -14,6 +14,7 @@ pub(crate) const TAKES_NO_PAYEE: &str = "the receiver's release takes no details
 pub(crate) const OVERTAKEN: &str = "the route was late, so another was tried";
 pub(crate) const NOT_ARRIVED: &str = "the bundle did not arrive";
 pub(crate) const CANCELLED: &str = "the payment was cancelled";
+pub(crate) const TAKEN_BACK: &str = "the payment was taken back while it waited for approval";
 pub(crate) const AWAITS_STORE: &str =
     "the node's backup must have the payment before it leaves, and its store is down";
 pub(crate) const AWAITS_HUB: &str =
@@ -90,6 +91,10 @@ impl Failure {
         Self { code: tallow_ilp::Code::F00_BAD_REQUEST.to_string(), message: CANCELLED.into() }
     }
 
+    pub(crate) fn taken_back() -> Self {
+        Self { message: TAKEN_BACK.into(), ..Self::cancelled() }
+    }
+
     pub(crate) fn undecided() -> Self {
         Self { code: tallow_ilp::Code::T04_INSUFFICIENT_LIQUIDITY.to_string(), message: UNDECIDED.into() }
     }
@@ -119,6 +124,9 @@ impl Failure {
         match self.code.as_str() {
             "F00" if says(CANCELLED) || says(INHERITED) || says(REJECTED) => {
                 "To pay after all, use a new key."
+            }
+            "F00" if says(TAKEN_BACK) => {
+                "To pay after all, use a new key. But a file's row is not stopped: its next try asks for approval anew."
             }
             "F00" if says(SUPERSEDED) || says(PAID_ELSEWHERE) => {
                 "Do not pay under a new key: it has been paid. To book it, repeat the run that paid it."

@@ -101,7 +101,7 @@ pub struct Payment {
     /// Its attempts: at most the first four and the last four that differ.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub attempt_log: Vec<LoggedAttempt>,
-    /// Its owner has asked to stop it. The state says whether that was in time.
+    /// Its owner has asked to stop it, so no batch tries its row again. `outcome` says whether that was in time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cancelled: bool,
     /// What became of it after it arrived, if it names a payee and the receiver has said.

@@ -11,6 +11,7 @@ use super::Node;
 use crate::business::{Remit, Request as Business};
 use crate::failure::Failure;
 use crate::history::{Payment, PaymentState, Payout, own_account};
+use crate::payments::TryKey;
 use crate::request::{Doubt, Order, Proviso, Refusal, Reply, Request, Ticket, WaitingPayment};
 use crate::store::entry_key;
 
@@ -202,10 +203,11 @@ impl Node {
                         Business::Cancel { account: order.account, key: order.key, keeps_cover: false, wait };
                     return self.serve(cx, ticket, cancel.into());
                 }
+                let cancelled = TryKey::of(&order.key).is_stopped(cx, order.account);
                 Ok(Some(Reply::Payment(Box::new(Payment {
                     state: PaymentState::Failed,
-                    cancelled: true,
-                    failure: Some(Failure::cancelled()),
+                    cancelled,
+                    failure: Some(if cancelled { Failure::cancelled() } else { Failure::taken_back() }),
                     ended_at: Some(cx.now.wall.max(at)),
                     ..WaitingPayment { approval: id, at, order }.into()
                 }))))

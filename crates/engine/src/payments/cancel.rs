@@ -39,10 +39,6 @@ impl Payments {
         self.note_cancel(cx, host, entry, (payment.may_await_payee(), keeps_cover));
         let may_have_arrived = matches!(payment.state, PaymentState::Complete | PaymentState::Abandoned);
         if may_have_arrived && payment.order.payee.is_some() && !self.sending.contains_key(&entry) {
-            // It may come back before its receiver answers.
-            if payment.may_await_payee() {
-                TryKey::of(key).stop_row(cx, account);
-            }
             payment.cancelled |= self.cancel_ended(cx, entry);
             return self.ask_status(cx, host, ticket, payment, true);
         }
@@ -74,12 +70,13 @@ impl Payments {
     }
 
     /// Marks one that has failed or goes back for another reason, so that no try follows it. Returns whether it did.
+    /// So too one that may wait at its receiver, since it may come back before the receiver answers.
     pub(crate) fn cancel_ended(&self, cx: &mut Context<'_>, key: EntryKey) -> bool {
         let Some(Activity::Sent(mut payment)) = Activity::find(cx, &key) else { return false };
         let shown = self.with_return(&key, payment.clone());
         let is_unpaid = (shown.outcome() == PaymentOutcome::Nothing || shown.goes_back())
             && !(payment.is_superseded() || payment.is_paid_otherwise());
-        if !is_unpaid || self.sending.contains_key(&key) {
+        if !(is_unpaid || shown.may_await_payee()) || self.sending.contains_key(&key) {
             return false;
         }
         TryKey::of(&payment.order.key).stop_row(cx, payment.order.account);

@@ -10,7 +10,7 @@ use tallow_wire::{ExchangeKey, NodeId};
 
 use super::envelope::{Earlier, Tally, Try};
 use super::{Payments, Progress, TryKey};
-use crate::failure::{INHERITED, PAID_ELSEWHERE, REJECTED, SUPERSEDED, UNFOUND, UNFOUND_AGAIN};
+use crate::failure::{INHERITED, PAID_ELSEWHERE, REJECTED, SUPERSEDED, TAKEN_BACK, UNFOUND, UNFOUND_AGAIN};
 use crate::history::{Activity, Payment, PaymentState, own_account};
 use crate::likeness::{Mark, marks_agree};
 use crate::order::{Order, Purpose};
@@ -202,6 +202,11 @@ impl Progress {
 impl Payment {
     fn has_failed_as(&self, cause: &str) -> bool {
         self.state == PaymentState::Failed && self.failure.as_ref().is_some_and(|it| it.message == cause)
+    }
+
+    /// Whether a cancel has only ended its wait for approval, so that its row may be asked for anew.
+    pub fn is_taken_back(&self) -> bool {
+        self.has_failed_as(TAKEN_BACK)
     }
 
     /// Whether a restore has lost a later try that arrived. The next try then gets nearer to that one.

@@ -191,7 +191,8 @@ async fn ask_about(api: &Api, request: Request) -> Result<Reply, ApiError> {
 ///
 /// It is answered as the payment is. A bundle that has already left may still arrive, so read the state.
 /// A payment that names a payee and has arrived stays `complete`, so read its `status`, and ask again after a 202.
-/// For a file's row it acts on the latest try, whose key the answer has, and no batch may try the row again.
+/// For a file's row it acts on the latest try, whose key the answer has. If that is `cancelled`, no batch may try the row again.
+/// A row that has only waited for approval is taken back: it is `failed` and not `cancelled`, and its next try waits anew.
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/payments/{key}/cancel",

@@ -30,7 +30,7 @@ use self::outcome::{Outcome, Tally};
 use self::pace::{Pace, REQUESTS_AT_ONCE};
 use self::sender::Sender;
 use self::tries::Tries;
-pub use self::tries::{current_key, may_be_tried_again};
+pub use self::tries::{current_key, is_cancelled, may_be_tried_again};
 use super::remote::{Node, explain};
 use super::sent::{compare, compare_waiting};
 use super::sheet::{self, Decimal, Keys, Row, Sheet};

@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use super::batch::{current_key, may_be_tried_again};
+use super::batch::{current_key, is_cancelled, may_be_tried_again};
 use super::filter::Filter;
 use super::remote::{Node, explain};
 use super::sent;
@@ -29,6 +29,8 @@ const STOPPED: &str = "Stopped: nothing arrived, and nothing was charged";
 const IF_A_ROW: &str = "If it is a row of a file, run that with --retry-failed instead, or --cancel the row before you pay it another way.";
 const TAKEN_BACK: &str =
     "Taken back: nothing was sent. If it is a row of a file, --retry-failed asks for approval anew";
+/// Release 7ee4699c marks only a payment that is still being sent.
+const UNMARKED: &str = "the payee gets nothing of this payment, but the node has not recorded the cancel. If it is a row of a file, --retry-failed would pay it, so run this again. If the node is of an older release, first restart it on this one";
 
 #[derive(Args)]
 pub struct Payments {
@@ -115,8 +117,7 @@ fn payment_key(entry: &Activity) -> Option<&String> {
 
 impl OnePayment {
     pub async fn run(mut self, node: &Node) -> anyhow::Result<()> {
-        let row = std::mem::take(&mut self.key);
-        self.key = current_key(node, &row).await.map_err(explain)?;
+        self.key = current_key(node, &self.key).await.map_err(explain)?;
         let key = key_query(&self.key);
         if self.cancel {
             let cover = if self.cover { "&cover=true" } else { "" };
@@ -124,7 +125,7 @@ impl OnePayment {
                 node.client.post(&node.account_path(&format!("/payments/cancel?{key}{cover}")), &()).await;
             return match payment {
                 Err(error) if error.is_rejected() => node.say(TAKEN_BACK.into()),
-                payment => report_cancelling(node, &row, &payment.map_err(explain)?).await,
+                payment => report_cancelling(node, &payment.map_err(explain)?),
             };
         }
         let payment = if let Some(minimum) = self.accept {
@@ -162,19 +163,15 @@ impl OnePayment {
     }
 }
 
-/// Whether every try of the key's row was rejected or taken back.
-async fn was_never_sent(node: &Node, key: &str) -> bool {
-    let row = key.rsplit_once(" (try ").map_or(key, |(row, _)| row);
-    let Ok(key) = current_key(node, row).await else { return false };
-    node.client.payment(node.account, &key).await.is_err_and(|error| error.is_rejected())
-}
-
-async fn report_cancelling(node: &Node, row: &str, payment: &Payment) -> anyhow::Result<()> {
-    match payment.state {
-        PaymentState::Failed if !(payment.is_superseded() || payment.is_paid_otherwise()) => {
-            let words = if was_never_sent(node, row).await { TAKEN_BACK } else { STOPPED };
-            node.format.show(payment, |_| words)
+fn report_cancelling(node: &Node, payment: &Payment) -> anyhow::Result<()> {
+    let is_unpaid =
+        payment.state == PaymentState::Failed && !(payment.is_superseded() || payment.is_paid_otherwise());
+    match payment {
+        _ if payment.is_taken_back() => node.format.show(payment, |_| TAKEN_BACK),
+        _ if (is_unpaid || payment.goes_back()) && !is_cancelled(payment) => {
+            Err(Exit::Unknown.because(UNMARKED))
         }
+        _ if is_unpaid => node.format.show(payment, |_| STOPPED),
         _ if payment.goes_back() => sent::describe(node, payment, String::new()),
         _ if payment.may_await_payee() => {
             sent::describe(node, payment, String::new())?;
