@@ -1,6 +1,7 @@
 """An account uses the key of a refund's try alone and in a batch, and keys that only look like one.
 
---operator: the operator's token sends the batch. In the control it uses only the latter keys.
+--operator: the operator's token sends the batch, which is paid, and is no part of the refund.
+In the control it uses only the latter keys.
 """
 
 import json
@@ -32,7 +33,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
             call(b, "POST", "/v1/accounts/shop/batches", order(key), token)
     before = a.balance()
     codes = [b.run("refund", id, "--account", "shop").code for _ in range(2)]
-    expected = ([400] * len(kept) + [200] * len(free), [0, 0], 100, 47)
+    own = len(kept) if "--operator" in sys.argv else 0
+    expected = ([400] * len(kept) + [200] * len(free), [0, 0], 100, 47 - own)
     seen = (statuses, codes, a.balance() - before, b.balance("shop"))
     return seen == expected, f"expected {expected}; saw {seen}"
 
