@@ -285,7 +285,10 @@ fn what_version_4_stored_opens_with_the_same_balances_history_and_settings() {
 fn the_backups_approvals_and_overdue_flights_of_version_4_are_all_there() {
     let (mut world, shown) = unpack(4);
     for operator in ["hub", "gail", "hugo"] {
-        world.run(operator, "tallow backup verify");
+        // The calendar goes on. Only a backup that was read whole, and whose books add up, is refused for its age.
+        let verified = world.output_of(operator, "tallow backup verify");
+        let is_old = String::from_utf8_lossy(&verified.stderr).contains("the backup is whole, but ends at");
+        assert_eq!(verified.status.code(), Some(if is_old { 3 } else { 0 }), "{operator}: {verified:?}");
     }
     start_alone(&mut world, "erin");
     let overdue = |peers: &Value| peers[0]["lanes"][0]["overdue"].clone();
