@@ -5,4 +5,4 @@
 - **Cause:** It only printed the age.
 - **Fix:** It exits with 3 for one that is over a day old, and says that it is otherwise whole.
 - **Test:** `stores/verify-passes-a-stale-backup`.
-- **Cost:** On another machine that includes the backup of a process that has been stopped for so long.
+- **Cost:** That includes the backup of a process that has been stopped for so long.

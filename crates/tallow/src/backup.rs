@@ -345,7 +345,7 @@ async fn verify(path: &Path, process: &ProcessConfig, format: &Format) -> anyhow
     }
     let backup = read?;
     check_books(path, &backup)?;
-    if began.since(backup.at()) > STALE && !is_stopped_or_storing(path, process) {
+    if began.since(backup.at()) > STALE && !is_storing(path) {
         return Err(Exit::Refused.because(format!(
             "the backup is whole, but ends at {}: it lacks whatever the process has done since",
             timestamp(backup.at())
@@ -362,12 +362,8 @@ async fn verify(path: &Path, process: &ProcessConfig, format: &Format) -> anyhow
     })
 }
 
-/// Only on its own machine can that be known. The backup's age then shows no fault.
-fn is_stopped_or_storing(path: &Path, process: &ProcessConfig) -> bool {
-    if !DataFolder::is_locked(&process.data) {
-        // Another instance may be serving.
-        return process.instance.is_none() && process.data.exists();
-    }
+/// Only a process that runs here can say so. A data folder cannot show that none runs elsewhere.
+fn is_storing(path: &Path) -> bool {
     let backup = journal_of(path).ok().and_then(|journal| journal.backup);
     backup.is_some_and(|it| it.stored_at.is_some() && it.failure.is_none() && it.lag < STALE)
 }
