@@ -27,12 +27,15 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
             ("withdraw", "7", "USD", "--key", "capital"),
         ]
         paid, waits = (("pay", shop, "1", "USD", "--key", key) for key in ("paid", "waits"))
-        for order in [*orders, paid, waits]:
+        early = [(*order[:-1], f"early {order[-1]}") for order in orders]
+        for order in [*orders, *early, paid, waits]:
             ann.expect(0, "reject", tom.ask(*order))
         ann.expect(0, "approve", tom.ask(*paid))
         later = tom.ask(*waits)
         row = f"key,to,amount,asset\nann,{shop},7,USD\n".encode()
+        early_row = row.replace(b",7,", b",8,")
         a.pay_file(row, "--key", "may")
+        a.pay_file(early_row, "--key", "april")
         ann.expect(0, "reject", *(it["id"] for it in a.get("/v1/approvals")["waiting"] if it["id"] != later))
 
         judge = Person(a)
@@ -45,6 +48,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         invite = a.must("invite").last_line
         deposit = ("deposit", invite, "7", "USD", "--key")
         decide("reject", *deposit, "wire")
+        decide("reject", *deposit, "early")
         for number in range(0 if control else 55):
             ann.expect(0, "reject", tom.ask("pay", shop, "1", "USD", "--key", f"other{number}"))
             decide("reject", *deposit, f"other{number}")
@@ -53,6 +57,11 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         need("the start", owner.ready)
     ann.expect(0, "approve", a.run("policy", "set", "--move", "99 USD", "--credit", "99 USD").last_line.split()[-1])
     decide("approve", "policy", "set", "--credit", "99 USD")
+    # While the old rejections are still being read, each of these may wait instead.
+    codes = {tom.run(*order).code for order in early} | {hub.run("ledger", *deposit, "early").code}
+    codes.add(a.pay_file(early_row, "--key", "april", "--retry-failed").code)
+    if not codes <= {3, 7}:
+        return False, f"expected each early repeat to be refused or to wait; saw the exits {codes}"
     keys = (f"probe{number}" for number in itertools.count())
     need("the node's reading", lambda: tom.run("pay", bulk, "0.01", "USD", "--key", next(keys)).code == 0)
     need(
