@@ -7,7 +7,7 @@ Readers who wrote none of the changes read them. Most were on main by then. Each
 | The witness allows extra time after a restart, and for a stranded flight | Weaker in four ways | Narrowed. One of the four was read again, and is stricter |
 | The world counts a hub's meeting once committed, allows a written-off reimbursement, and loses single objects | Slightly weaker | Narrowed, and then read as stricter |
 | A bill's charge is given its figure | Weaker | A bare line must take the cost or be refused |
-| The world's operator always says `--all-repeated` | Weaker | **Still weaker.** [The strict form](restores-doubt-ends.patch) fails on seed 348, which is not traced |
+| The world's operator always says `--all-repeated` | Weaker | **Still weaker.** The strict form, a patch in cd8109a6, fails on seed 348, which is not traced |
 | The rolling restart steps its load down | Weaker | Only if the last release overloads the core too, and never past any drift. Its decay on a slightly overloaded core is [an open bug](bugs/slight-overload-decays.md), under `--decay` |
 | Two scripts judge a lane's wait by its share | Weaker | Undone |
 | Exact shares remove ten unit tests | Weaker | Advances, repaying an idle lender and the advance within 3 s have tests again. The last two fail with their rules taken out |

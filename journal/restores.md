@@ -24,7 +24,7 @@ An exit is a payment whose repeat nobody would recognize: one that leaves Tallow
 | **A count in the batch number that each hub already keeps** | It works with every release, and needs no new message |
 
 The count may be too high: an exit that failed is counted, and so is one that was under way at a restart, twice. Then, or where there is no count, only `restore --all-repeated` ends the doubt.
-A count that may be too low is given up: that of a hub which lacks proof of its data, or is retired before it answers. To let no count end the doubt would be safer still, but the guide of 7ee4699c has no such step, so its operators' payrolls would stop after every restore.
+A count that may be too low is given up: that of a hub which lacks proof of its data, or is retired before it answers. To let no count end the doubt [was built and rejected](bugs/old-store-hides-an-exit-that-no-hub-heard.md): the guide of 7ee4699c has no such step, so its operators' payrolls would stop after every restore.
 
 It costs each exit a round trip to a hub, which must be one that the backup knows. While none takes orders, an exit makes do with the store, since payments go on during an outage. A node that never had a backup counts nothing.
 
