@@ -57,7 +57,7 @@ After the finish, a try to the node itself [waits for the operator](bugs/late-lo
 
 These take a false word from the operator, or a repeat that the guide rules out:
 
-- After `restore --all-repeated`, a lost key counts as new. So it may after `--charge` of an outside payment that had not been paid, which takes the place of one that had.
+- After `restore --all-repeated`, a lost key counts as new, unless it is [an outside payment's that was refused for lack of money](bugs/refused-outside-repeat-stays-in-doubt.md). It may also after `--charge` of an outside payment that had not been paid, which takes the place of one that had.
 - A repeat that comes over a day after `restore --finish` can fail without asking its receiver. It cannot arrive twice under one key.
 
 These do not:

@@ -19,7 +19,7 @@ impl Node {
         wait: Duration,
     ) -> Result<Option<Reply>, Refusal> {
         // A payment that a restore has lost may be just why its URL would refuse the repeat.
-        let may_be_repeat = self.payments.aftermath.may_pay_twice();
+        let may_be_repeat = self.payments.may_repeat_outside(cx, &order);
         let mut details = details.filter(|it| it.is_payable() || may_be_repeat);
         let due = match (self.payments.find(cx, order.account, &order.key), &mut details) {
             (Ok(Reply::Payment(first)), _) => first.order.exact().filter(|_| first.is_for_due),

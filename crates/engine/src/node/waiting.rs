@@ -126,7 +126,10 @@ impl Node {
             Request::PayPrepared { order, .. } => _ = needs.row(cx, order.entry_key()),
             Request::Pay { order, .. }
             | Request::PayOutside { order, .. }
-            | Request::PayUrl { order, .. } => needs.keyed(cx, &["sent"], order.account, &order.key),
+            | Request::PayUrl { order, .. } => {
+                needs.keyed(cx, &["sent"], order.account, &order.key);
+                self.payments.doubt_of(order).map(|row| needs.row(cx, row));
+            }
             Request::Payment { account, key } => needs.keyed(cx, &["sent"], *account, key),
             Request::Abandon { account, key, .. } => {
                 needs.keyed(cx, &["sent"], *account, key);

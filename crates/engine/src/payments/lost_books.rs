@@ -67,7 +67,8 @@ impl Payments {
         sending: &mut Sending,
         purpose: Purpose,
     ) {
-        if sending.progress.outside.is_some() && self.aftermath.may_pay_twice() {
+        if sending.progress.outside.is_some() && self.may_repeat_outside(cx, &sending.progress.payment.order)
+        {
             self.await_decision(cx, sending);
         } else if sending.progress.outside.is_none() && self.aftermath.expects_repeats(cx.now.wall) {
             sending.progress.allow_for_lost_books(host);

@@ -128,7 +128,7 @@ impl Payments {
     pub(crate) fn check_order(
         &mut self,
         cx: &mut Context<'_>,
-        host: &Host<'_>,
+        host: &mut Host<'_>,
         order: Order,
     ) -> Result<(), Refusal> {
         if self.method_of(cx, &order).is_some() {
@@ -138,7 +138,7 @@ impl Payments {
         self.set_fee(cx, host, &mut Progress::new(order, None, cx.now.wall), false)
     }
 
-    fn check_new(&mut self, cx: &Context<'_>, host: &Host<'_>, order: &Order) -> Result<(), Refusal> {
+    fn check_new(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, order: &Order) -> Result<(), Refusal> {
         order.check()?;
         check_new_key(&order.key)?;
         if order.account.as_str() != OWN_ACCOUNT {
@@ -150,11 +150,11 @@ impl Payments {
         {
             let held = self.requote_of(cx, order).filter(|(_, it)| !it.unfunded).map(|(_, it)| it.amount);
             let needed = order.amount.saturating_sub(held.unwrap_or_default());
-            host.parts.accounts.check_available(order.account, order.from, needed).inspect_err(|_| {
-                if order.to.address().is_none() && self.aftermath.is_restoring() {
-                    self.refused_repeats.note_unfunded(order);
-                }
-            })?;
+            let funds = host.parts.accounts.check_available(order.account, order.from, needed);
+            if funds.is_err() && order.to.address().is_none() && self.aftermath.is_restoring() {
+                self.refused_repeats.note_unfunded(order);
+            }
+            funds.or_else(|lack| self.keep_in_doubt(cx, host, order).and(Err(lack)))?;
         }
         self.check_capacity(host, order.account)
     }

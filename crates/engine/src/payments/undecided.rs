@@ -6,16 +6,17 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use tallow_ilp::Code;
-use tallow_journal::Context;
+use tallow_journal::{Context, EntryKey};
 
 use super::Payments;
 use super::host::Host;
 use super::sending::Sending;
+use crate::accounts::Free;
 use crate::business::Id;
 use crate::failure::Failure;
 use crate::frame::Rejection;
 use crate::request::{Order, PendingCursor, Refusal, Reply, Ruling};
-use crate::store::Stage;
+use crate::store::{Memo, Stage, entry_key};
 
 const PAGE: usize = 256;
 const UNPAYABLE: &str = "the receiver's URL did not take this payment when it was asked for";
@@ -23,6 +24,36 @@ const UNPAYABLE: &str = "the receiver's URL did not take this payment when it wa
 impl Payments {
     pub(crate) fn count_undecided(&self) -> usize {
         self.undecided.len()
+    }
+
+    /// Whether a new order to an outside receiver may repeat one that the lost books paid.
+    pub(crate) fn may_repeat_outside(&self, cx: &mut Context<'_>, order: &Order) -> bool {
+        self.aftermath.may_pay_twice()
+            || self.doubt_of(order).is_some_and(|row| Memo::<bool>::new(row).find(cx).is_some())
+    }
+
+    /// For a new order that is refused for lack of money. That may be a payroll's which waits for the operator's word,
+    /// so the word does not make this key new.
+    pub(super) fn keep_in_doubt(
+        &self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        order: &Order,
+    ) -> Result<(), Refusal> {
+        let memo = self.doubt_of(order).filter(|_| self.aftermath.may_pay_twice()).map(Memo::new);
+        if let Some(memo) = memo.filter(|it| it.find(cx).is_none()) {
+            let rows = &mut host.parts.accounts.free_rows;
+            rows.admit(cx.now.time, order.account, Free::Payment)?;
+            rows.add(cx.now.time, order.account, Free::Payment);
+            memo.write(cx, &true);
+        }
+        Ok(())
+    }
+
+    /// The row that would keep its key in doubt.
+    pub(crate) fn doubt_of(&self, order: &Order) -> Option<EntryKey> {
+        (self.aftermath.was_restored() && order.to.address().is_none())
+            .then(|| entry_key("doubted key", order.account, &order.key))
     }
 
     pub(super) fn await_decision(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
