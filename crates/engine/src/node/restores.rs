@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tallow_journal::Context;
-use tallow_money::{Method, Name, Total};
+use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::WallTime;
 
 use super::Node;
@@ -163,6 +163,10 @@ impl Node {
         let credit = self.credit(cx, account, key, method, lacking)?;
         stand_in.write(cx, &Some(said));
         named.write(cx, &asked);
+        // What its outside sender sends from now on has a receipt of its own.
+        if let Some(it) = Receipt::of_any_account(cx, id).filter(|it| it.taken == Total::ZERO && !it.closed) {
+            self.accounts.book_receipt(cx, (id.bytes, Receipt { closed: true, ..it }), Amount::ZERO, None);
+        }
         if let Some(mut invoice) = invoice.filter(|it| {
             matches!(it.state, InvoiceState::Open | InvoiceState::Expired | InvoiceState::Processing)
         }) {

@@ -20,8 +20,6 @@ use crate::store::Needs;
 use crate::switch::{Delivery, Passage, Reception};
 use crate::upstream::Upstream;
 
-const CREDITED_BY_HAND: &str = "the receiver lost its record of this payment in a restore, and has credited it by hand: do not pay again";
-
 /// A bundle whose parts are all there, and all from the sender.
 struct Opened {
     terms: Terms,
@@ -175,16 +173,10 @@ impl Payments {
             _ if is_stray => Verdict::Spent,
             _ => take(&mut receipt, opened, credit, has_account),
         };
-        // The operator's credit does not say what the payer sent, and the books' own total would have it pay again.
-        let is_last_word =
-            verdict != Verdict::Taken && receipt.closed || matches!(verdict, Verdict::Unpayable(_));
-        let is_whole = receipt.taken > Total::ZERO && !receipt.short;
         if may_be_credited
-            && is_last_word
-            && !is_whole
-            && receipt.credited_beyond(cx, Id { bytes: key }) > Total::ZERO
+            && (verdict != Verdict::Taken && receipt.closed || matches!(verdict, Verdict::Unpayable(_)))
         {
-            return Err(Rejection::new(Code::T99_APPLICATION_ERROR, CREDITED_BY_HAND));
+            check_not_credited(cx, (Id { bytes: key }, &receipt), &opened.terms)?;
         }
         let is_apart =
             receipt.short && (pieces.is_some() || returned.is_none() && receipt.apart > Total::ZERO);
@@ -355,6 +347,29 @@ fn tally_of(
         earlier: was_completed.then_some(Earlier::Completed),
         mark: mark.filter(|_| verdict != Verdict::Taken),
     }
+}
+
+/// Before a last word that would have the payer pay again what the operator has credited as lost. That credit does not
+/// say what the payer sent, so there is no true tally to give.
+fn check_not_credited(
+    cx: &mut Context<'_>,
+    (id, receipt): (Id, &Receipt),
+    terms: &Terms,
+) -> Result<(), Rejection> {
+    let beyond = receipt.credited_beyond(cx, id);
+    let (credited, was_completed) =
+        (receipt.delivered + beyond, receipt.taken > Total::ZERO && !receipt.short);
+    // A payer that has counted a part keeps it, whatever these books say.
+    let knows_less = terms.offset == Total::ZERO
+        || terms.exact().or(terms.pieces.map(|it| it.total)).is_some_and(|whole| credited >= whole);
+    if beyond == Total::ZERO || was_completed || !knows_less {
+        return Ok(());
+    }
+    let cause = format!(
+        "the receiver lost this payment in a restore, and has credited it by hand with {credited} {}: do not pay again",
+        receipt.method
+    );
+    Err(Rejection::new(Code::T99_APPLICATION_ERROR, &cause))
 }
 
 fn unexpected() -> Rejection {
