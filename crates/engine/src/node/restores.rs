@@ -123,10 +123,13 @@ impl Node {
         if let Some(other) = Receipt::of_any_account(cx, id).filter(|it| it.account != account) {
             return Err(Refusal::Invalid(format!("the receipt {id} is of the account {}", other.account)));
         }
-        let is_whole = part.as_ref().is_some_and(|it| it.closed && !it.short);
+        // A release closes an outside sender's receipt, whatever had yet to come.
+        let has_ended = |it: &Receipt| it.closed && !(is_released && it.taken == Total::ZERO);
+        let is_whole = part.as_ref().is_some_and(|it| has_ended(it) && !it.short);
         // An outside sender's money comes under a lost id whether it is sent again or is more.
         let restored_at = Seam::last(cx).map(|it| it.at);
-        let may_be_new = |it: &&Receipt| it.taken == Total::ZERO && (it.closed || Some(it.at) >= restored_at);
+        let may_be_new =
+            |it: &&Receipt| it.taken == Total::ZERO && (has_ended(it) || Some(it.at) >= restored_at);
         if let Some(it) = part.as_ref().filter(may_be_new).filter(|_| first.is_none()) {
             return Err(Refusal::Invalid(format!(
                 "the receipt {id} has {} {}, which its outside payer may have sent since the restore: ask that \
