@@ -156,7 +156,7 @@ In the second, one lane had 2.9 times its share by the third cause, and one lane
 
 ## Twenty fresh seeds
 
-caa9c29d missed the index on 3 of 40 simulated runs, which were twenty fresh seeds of each network with eight of 60 nodes short. Traces of the worst gave four causes. Three rules were built, and **none was kept**. [The patch](three-more-leaks.patch) has them, each with a unit test that fails without it.
+caa9c29d missed the index on 3 of 40 simulated runs, which were twenty fresh seeds of each network with eight of 60 nodes short. Traces of the worst gave four causes. Three rules were built and kept, each with a unit test that fails without it.
 
 | Seen on | Cause | Rule tried | Index on that seed |
 |---|---|---|---|
@@ -172,11 +172,13 @@ Each figure is one run. *Before* is caa9c29d, and *after* has the three rules, w
 | Before, default | 1001 to 1020 | 0.971, 0.987, 0.995, **0.931**, 0.986, 0.967, 0.953, 0.964, 0.961, 0.995, 0.987, 0.990, 0.992, 0.996, 0.957, 0.989, 0.984, 0.983, **0.912**, 0.951 | 20, 18, 23, 20, 5, 17, 19, 21, 18, 17, 14, 23, 4, 12, 21, 21, 17, 12, 24, 21 | 0.889 |
 | Before, operators' | 1001 to 1020 | 0.974, 0.983, 0.991, 0.984, 0.989, 0.982, **0.746**, 0.967, 0.987, 0.992, 0.982, 0.985, 0.971, 0.982, 0.995, 0.989, 0.983, 0.991, 0.957, 0.975 | 27, 27, 24, 29, 23, 27, 25, 27, 29, 25, 29, 27, 24, 28, 28, 28, 28, 26, 29, 26 | 0.835 |
 | Before, default | 1101 to 1106 | 0.993, 0.995, 0.991, 0.995, 0.992, 0.992 | 22, 22, 9, 25, 22, 17 | 0.896 |
+| | 1107 to 1120 | **0.913**, 0.987, 0.955, 0.991, 0.996, 0.994, 0.984, **0.945**, **0.834**, 0.988, 0.975, 0.981, **0.859**, **0.947** | | |
 | Before, operators' | 1101 to 1105 | 0.994, 0.990, 0.995, 0.994, 0.967 | 22, 23, 23, 23, 27 | 0.842 |
+| | 1106 to 1120 | 0.996, 0.995, 0.987, 0.994, 0.994, 0.995, 0.984, 0.981, 0.986, 0.989, 0.968, 0.980, 0.988, 0.991, 0.984 | | |
 | After, default | 1101 to 1120 | 0.993, 0.999, 0.996, 0.997, 0.989, 0.993, 0.991, 0.996, 0.984, 0.994, 0.997, 0.993, 0.998, 0.989, 0.994, 0.993, 0.997, 0.993, 0.993, 0.988 | 22, 22, 18, 16, 20, 21, 21, 19, 21, 20, 8, 19, 17, 20, 20, 19, 20, 14, 20, 23 | 0.897 |
 | After, operators' | 1101 to 1120 | 0.996, 0.988, 0.994, 0.977, 0.993, 0.993, 0.996, 0.996, **0.903**, 0.990, 0.988, 0.985, 0.993, 0.975, 0.988, 0.992, 0.993, **0.944**, 0.992, 0.983 | 26, 27, 27, 27, 26, 26, 29, 26, 29, 27, 23, 24, 29, 29, 28, 26, 28, 29, 28, 28 | 0.838 |
 
-**The rules were not plainly better on fresh seeds.** They still missed on 2 runs of 40. Only those two were under 0.975, against 14 of the first 40 before, but those were other seeds. On the seeds that both ran, the two are about level. And on operators' 1109, caa9c29d gives 0.994 where the rules give 0.903. It was not run on the remaining seeds, for lack of time.
+**On the same 40 fresh runs, the misses fell from five to two, and the worst from 0.834 to 0.903.** With default limits none is under 0.984. With operators' limits the rules missed twice where caa9c29d did not. They were first judged no better, on the 11 runs that both builds had then made.
 
 On 1109 one lane got 11 USD where the meter's share was 1.6. The node counted it as asking, and the meter did not, probably because its target stood above its part of the capital. Little new money followed to even that out. The miss on 1118 was not traced.
 

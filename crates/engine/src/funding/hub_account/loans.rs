@@ -20,11 +20,10 @@ impl HubAccount {
     /// Returns each lane's share of all the money that there is.
     pub(super) fn lend(&mut self, outlook: &Outlook<'_>, rows: &mut [Row], purse: &mut Purse) -> Vec<Total> {
         if outlook.only_shares {
-            let unserved = self
+            let lender_waits = self
                 .asking(outlook.now, outlook.books)
-                .filter(|(usage, _)| usage.lent > Total::ZERO && usage.had == Total::ZERO);
-            let unserved = unserved.map(|(_, weight)| weight).sum();
-            rows.iter_mut().for_each(|row| row.advance = self.advance(outlook, row, unserved));
+                .any(|(usage, _)| usage.lent > Total::ZERO && usage.had == Total::ZERO && !usage.refused);
+            rows.iter_mut().for_each(|row| row.advance = self.advance(outlook, row, lender_waits));
         }
         let is_advancing = rows.iter().any(|row| row.advance > Total::ZERO);
         let demands = self.demands_when_short(outlook, is_advancing);
@@ -45,9 +44,9 @@ impl HubAccount {
         levels
     }
 
-    /// What makes up a stalled lane's packet, if it may have that now. `unserved` is the weight of the lenders that
-    /// ask and have had no new money. Only a lane that outweighs them all gets any before they do.
-    fn advance(&self, outlook: &Outlook<'_>, row: &Row, unserved: f64) -> Total {
+    /// What makes up a stalled lane's packet, if it may have that now. No new money is advanced while a
+    /// `lender_waits` that asks and has had none.
+    fn advance(&self, outlook: &Outlook<'_>, row: &Row, lender_waits: bool) -> Total {
         let (usage, lane) = (&self.lanes[&row.id], &outlook.books[row.id]);
         let large = self.large_packet(lane);
         if !usage.is_stalled(outlook.now) {
@@ -59,7 +58,7 @@ impl HubAccount {
         let lead = self.allocator.lead(Claimant::Lane(row.id)) + lack.saturating_sub(usage.unrepaid());
         let can_repay = lead.max(lack).0 <= usage.had.max(usage.part_of_income).0 / LEAD_PARTS;
         let is_needed = !usage.is_idle(outlook.now) && usage.credit < packet;
-        if is_needed && can_repay && usage.weight(lane) as f64 > unserved {
+        if is_needed && can_repay && !lender_waits {
             return lack;
         }
         // What it gave up is its own, so a packet of that comes back whatever its weight.

@@ -29,6 +29,7 @@ pub(super) struct Shortage {
     pub lacking: Total,
     /// Each lane's share of all the money that there is.
     pub levels: Vec<Total>,
+    pub is_draining: bool,
 }
 
 /// What one batch has yet to give out.
@@ -117,6 +118,6 @@ impl HubAccount {
         if outlook.expected > Total::ZERO {
             self.wake(now + RELEASE_WITHIN);
         }
-        Some(Shortage { lacking: purse.lacking, levels })
+        Some(Shortage { lacking: purse.lacking, levels, is_draining: outlook.is_draining })
     }
 }

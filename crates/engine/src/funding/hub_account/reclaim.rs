@@ -26,6 +26,8 @@ impl HubAccount {
         let over_capital = self.committed(parts.books).saturating_sub(self.capital.unwrap_or(Total::MAX));
         let lacking = over_capital + rows.iter().map(|row| row.lack).sum::<Total>();
         let is_refusing = self.lanes.values().any(|usage| usage.starved);
+        // A draining account could never repay what idle lanes lent beyond the need, and they may wake.
+        let takes_idle_credit = is_refusing && shortage.as_ref().is_some_and(|it| !it.is_draining);
         let (mut lacking, keeps) = match shortage {
             Some(shortage) => (shortage.lacking.max(lacking), shortage.levels),
             None => (lacking, vec![Total::MAX; rows.len()]),
@@ -46,7 +48,7 @@ impl HubAccount {
         for (is_idle, surplus, id) in surpluses {
             let (lane, usage) = (&parts.books[id], self.lanes.get_mut(&id).expect("it was just listed"));
             // Money is moved by the least that will do, since each lane in use needs its own. Capital is moved whole.
-            let is_unused = if self.short { is_refusing && is_idle } else { lacking > Total::ZERO };
+            let is_unused = if self.short { takes_idle_credit && is_idle } else { lacking > Total::ZERO };
             let spare = if is_unused { surplus } else { Total::ZERO };
             // Rounded up, or the last cent would be a third of a cent on each of three lanes.
             let needed = if lane.agreed { surplus.min(lacking) } else { beyond_reach.max(over_capital) };

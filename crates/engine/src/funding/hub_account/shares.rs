@@ -72,7 +72,7 @@ impl HubAccount {
         let mut first_money = is_unused.then(|| money.round_to(self.decimals, Round::Down));
 
         let (mut claims, mut owed) = (Vec::new(), Vec::new());
-        for (row, usage) in lanes().filter(|&it| it.0.grant == Total::ZERO && (!has_dry || is_dry(it))) {
+        for (row, usage) in lanes().filter(|&it| !has_dry || is_dry(it)) {
             let lane = &books[row.id];
             let (large, asks, is_cramped) =
                 (self.large_packet(lane), usage.asks(now, lane), usage.stalls_at().is_some());
@@ -87,13 +87,14 @@ impl HubAccount {
             } else {
                 row.want
             };
-            let want = want.saturating_sub(usage.savings.sum).min(first_money.unwrap_or(Total::MAX));
+            let want =
+                want.saturating_sub(usage.savings.sum + row.grant).min(first_money.unwrap_or(Total::MAX));
             first_money = first_money.map(|left| left - want);
             let claim = Claim { key: Claimant::Lane(row.id), want, weight: usage.weight(lane) };
             claims.push(claim);
             // A lender that only lacks its next packet goes first too, unless payouts would ask that straight back.
             if !usage.refused && (asks || (is_cramped && outlook.for_payouts == Total::ZERO)) {
-                owed.push(Claim { want: want.min(usage.unrepaid()), ..claim });
+                owed.push(Claim { want: want.min(usage.unrepaid().saturating_sub(row.grant)), ..claim });
             }
         }
         (claims, owed)

@@ -282,3 +282,45 @@ fn f1_while_a_bundle_borrows_the_other_lanes_get_only_their_shares() {
     let got = [4, 5, 6, 7].map(|peer| world.hold(NODE, peer).funded);
     assert!(got.iter().all(|it| *it < usd("1")), "{got:?}");
 }
+
+/// Both lanes ask. A payout has taken the last 70 of lane 0, and lane 1 has spent `spent` and lent nothing.
+fn with_a_lender(spent: usize) -> World {
+    let mut world = World::new(2, "200");
+    (0..3).for_each(|_| assert!(world.send(0, "10")));
+    (0..spent / 10).for_each(|_| assert!(world.send(1, "10")));
+    world.credit_customer("70");
+    world.payout("takes the rest", "70", Some(WALLET)).unwrap();
+    world.run(0.3);
+    release(&mut world, 0, "70");
+    world.run(0.5);
+    world
+}
+
+#[test]
+fn f1_a_lender_that_is_advanced_a_packet_is_still_repaid_before_another_lane_gets_new_money() {
+    let mut world = with_a_lender(30);
+    world.deposit(NODE, usd("40"));
+    world.run(0.5);
+    assert_eq!([0, 1].map(|peer| world.hold(NODE, peer).funded), ["140", "100"].map(usd));
+}
+
+#[test]
+fn f1_a_heavy_lane_is_advanced_no_new_money_before_a_lender_has_had_any() {
+    let mut world = with_a_lender(100);
+    world.change(1, |books, id| books[id].weight = 3);
+    compete(&mut world, "1", 65);
+    assert_eq!(world.hold(NODE, 1).funded, usd("100"));
+    compete(&mut world, "1", 35);
+    assert!(world.hold(NODE, 1).funded >= usd("115"), "it has its share once the lender is repaid");
+}
+
+#[test]
+fn f1_idle_lanes_of_a_draining_account_give_up_only_what_is_lacking() {
+    let mut world = World::new(5, "500");
+    (0..10).for_each(|_| assert!(world.send(0, "10")));
+    assert!(!world.send(0, "10"));
+    world.run_with(2, &[1, 2, 3, 4]);
+    assert!(world.send(0, "10"));
+    let released: Total = (1..5).map(|peer| world.hold(NODE, peer).released).sum();
+    assert!(released <= usd("20"), "they gave up {released}");
+}
