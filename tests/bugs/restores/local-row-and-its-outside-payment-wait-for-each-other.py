@@ -43,6 +43,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         a.must("restore", "--all-repeated")
     # The guide: "That also pays the rows to this node, so then repeat what was done with their money."
     repeat("at last")
+    # The guide: an outside payment that was refused for lack of money is listed when it comes again.
+    finish_and_charge(a)
     within(10, lambda: sum(wallet.got.values()) > 40)
     got = sum(wallet.got.values())
     return (got, a.balance("amina")) == (40, 60), (
