@@ -62,7 +62,6 @@ These take a false word from the operator, or a repeat that the guide rules out:
 
 These do not:
 
-- [A row to the node itself is paid beside its retry](bugs/refused-outside-payment-frees-a-retried-local-row.md) if its failed run is repeated both before and after the finish, ahead of the retry's run, and its payee was refused as many new outside payments for lack of money as exits are missing. A script shows it, and the payee's own token can cause the refusals.
 - If 7ee4699c sent or received a lost payment, [a repeat for more completes](bugs/released-receiver-completes-repeat-for-more.md), and costs what was taken. A quoted or exact one completes whatever its amount.
 - A lost receipt is known only to its payer and to whoever had the event. The credit for it can name it, which pays its invoice and lets it be refunded.
 - [An old copy of a store hides an exit](bugs/old-store-hides-an-exit-that-no-hub-heard.md) that was made while every hub was down, if none came back before the node's loss.

@@ -110,12 +110,6 @@ impl Exits {
         search.is_some_and(|it| it.ended_at.is_none_or(|end| asked_at.is_some_and(|at| at <= end)))
     }
 
-    /// How many have yet to be booked, if the hubs have shown that.
-    pub(super) fn missing(&self) -> Option<usize> {
-        let search = self.state.search.filter(|it| it.is_counted && self.hubs.have_all_answered)?;
-        Some(search.shown.saturating_sub(search.found) as usize)
-    }
-
     pub(super) fn problem(&self) -> Option<String> {
         let search = self.state.search.filter(|it| it.ended_at.is_none())?;
         let how_many = match search.shown.saturating_sub(search.found) {

@@ -2,11 +2,9 @@
 //!
 //! Their receipts were lost with them, so nobody can be asked. Each is stopped, and goes on only by the operator's word.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Amount, Name, Total};
+use tallow_money::{Amount, Total};
 use tallow_wire::NodeId;
 
 use super::aftermath::Aftermath;
@@ -22,46 +20,8 @@ use crate::request::{Paid, PendingCursor, Refusal, Ruling};
 use crate::store::{Needs, Repeat};
 use crate::switch::Outcome;
 
-const MAX_REFUSED: usize = 4_096;
-
-/// Repeats that were refused before the finish. What is forgotten only leaves more rows to the operator.
-#[derive(Debug, Default)]
-pub(super) struct RefusedRepeats {
-    /// The rows to this node, and the account that each pays.
-    rows: BTreeMap<EntryKey, Name>,
-    /// The outside payments whose accounts lacked the money.
-    unfunded: BTreeSet<(Name, EntryKey)>,
-}
-
-impl RefusedRepeats {
-    pub fn note_row(&mut self, order: &Order, payee: Name) {
-        if self.rows.len() < MAX_REFUSED {
-            self.rows.insert(order.entry_key(), payee);
-        }
-    }
-
-    pub fn note_unfunded(&mut self, order: &Order) {
-        if self.unfunded.len() < MAX_REFUSED {
-            self.unfunded.insert((order.account, order.entry_key()));
-        }
-    }
-
-    pub fn note_funded(&mut self, order: &Order) {
-        self.unfunded.remove(&(order.account, order.entry_key()));
-    }
-
-    /// How many outside payments wait for this row's money.
-    fn waiting_for(&self, row: &Order, payee: Name) -> usize {
-        if self.rows.get(&row.entry_key()) != Some(&payee) {
-            return 0;
-        }
-        self.unfunded.range((payee, EntryKey::default())..).take_while(|it| it.0 == payee).count()
-    }
-}
-
 impl Payments {
-    /// For a new payment that would be sent. A missing exit may be its own retry, unless all that are missing have been
-    /// repeated, and lack only its money.
+    /// For a new payment that would be sent. A missing exit may be its own retry.
     pub(super) fn hold_if_retry_is_missing(
         &mut self,
         cx: &mut Context<'_>,
@@ -72,9 +32,7 @@ impl Payments {
         if !aftermath.may_lack_exits() || aftermath.was_asked_before_finish() || !order.may_be_try(purpose) {
             return;
         }
-        let Some(to) = order.to.address().filter(|to| to.node == self.secrets.home) else { return };
-        let waiting = self.refused_repeats.waiting_for(order, to.account);
-        if waiting == 0 || aftermath.exits.missing() != Some(waiting) {
+        if order.to.address().is_some_and(|to| to.node == self.secrets.home) {
             sending.only_ask(cx, UNFOUND);
             self.undecided.insert(sending.leave_to_operator(cx));
         }

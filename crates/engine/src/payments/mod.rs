@@ -87,7 +87,6 @@ pub(crate) use self::host::Host;
 use self::inquiries::Inquiries;
 use self::lag::Lag;
 use self::line::Line;
-use self::lost_at_home::RefusedRepeats;
 use self::lost_statuses::LostStatuses;
 use self::lowest_fees::LowestFees;
 use self::node_window::NodeWindow;
@@ -150,7 +149,6 @@ pub(crate) struct Payments {
     listed: LazySet<PendingCursor>,
     /// Those that wait for the operator's word after a restore.
     undecided: BTreeSet<PendingCursor>,
-    refused_repeats: RefusedRepeats,
     retries: LazyTimers<EntryKey>,
     /// Callers who would rather hear "pending" than wait longer.
     waits: LazyTimers<(EntryKey, Ticket)>,
@@ -215,7 +213,6 @@ impl Payments {
             sending: HashMap::new(),
             listed: LazySet::default(),
             undecided: BTreeSet::new(),
-            refused_repeats: RefusedRepeats::default(),
             fees: LowestFees::default(),
             retries: LazyTimers::default(),
             waits: LazyTimers::default(),

@@ -151,9 +151,6 @@ impl Payments {
             let held = self.requote_of(cx, order).filter(|(_, it)| !it.unfunded).map(|(_, it)| it.amount);
             let needed = order.amount.saturating_sub(held.unwrap_or_default());
             let funds = host.parts.accounts.check_available(order.account, order.from, needed);
-            if funds.is_err() && order.to.address().is_none() && self.aftermath.is_restoring() {
-                self.refused_repeats.note_unfunded(order);
-            }
             funds.or_else(|lack| self.keep_in_doubt(cx, host, order).and(Err(lack)))?;
         }
         self.check_capacity(host, order.account)

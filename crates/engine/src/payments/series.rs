@@ -56,7 +56,7 @@ impl Payments {
 
     /// For an order that may send nothing: its failure, if nothing had arrived.
     pub(super) fn why_only_ask(
-        &mut self,
+        &self,
         order: &Order,
         purpose: Purpose,
         (is_key_used, is_rejected): (bool, bool),
@@ -77,7 +77,6 @@ impl Payments {
             // of money that has come since, and then corrected. A refund has only one amount.
             Some(to) if (to.node, to.method) == (home, order.from) => {
                 if is_row && self.aftermath.was_asked_before_finish() {
-                    self.refused_repeats.note_row(order, to.account);
                     return Err(Refusal::Invalid(ROW_STAYS_HERE.into()));
                 }
                 false

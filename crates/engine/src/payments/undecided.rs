@@ -57,7 +57,6 @@ impl Payments {
     }
 
     pub(super) fn await_decision(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
-        self.refused_repeats.note_funded(&sending.progress.payment.order);
         sending.progress.payment.failure = Some(Failure::undecided());
         sending.outside().stage = Stage::Undecided;
         sending.record(cx);
