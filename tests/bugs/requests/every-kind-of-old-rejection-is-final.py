@@ -58,10 +58,15 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     ann.expect(0, "approve", a.run("policy", "set", "--move", "99 USD", "--credit", "99 USD").last_line.split()[-1])
     decide("approve", "policy", "set", "--credit", "99 USD")
     # While the old rejections are still being read, each of these may wait instead.
+    before = a.balance(), a.balance(field="reserved"), a.balance("shop")
     codes = {tom.run(*order).code for order in early} | {hub.run("ledger", *deposit, "early").code}
     codes.add(a.pay_file(early_row, "--key", "april", "--retry-failed").code)
-    if not codes <= {3, 7}:
-        return False, f"expected each early repeat to be refused or to wait; saw the exits {codes}"
+    after = a.balance(), a.balance(field="reserved"), a.balance("shop")
+    if not codes <= {3, 7} or after != before:
+        return (
+            False,
+            f"expected each early repeat to be refused or to wait; saw the exits {codes}, {before} and {after}",
+        )
     keys = (f"probe{number}" for number in itertools.count())
     need("the node's reading", lambda: tom.run("pay", bulk, "0.01", "USD", "--key", next(keys)).code == 0)
     need(
