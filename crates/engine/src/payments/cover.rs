@@ -157,7 +157,8 @@ impl Progress {
         self.payment.sent = if is_paid { self.net_amount() } else { charged };
         self.payment.cost = (cost != self.payment.sent).then(|| cost.into());
         let Payment { order, sent, .. } = &self.payment;
-        host.underwrite(cx, (order.account, order.from), (*sent - charged).into());
+        // Below zero if the account has paid for bundles with what the rounding now adds to its fee.
+        host.underwrite(cx, (order.account, order.from), Signed::from(*sent) - charged);
         Some((*cover?, Signed::from(*sent) - cost))
     }
 }
