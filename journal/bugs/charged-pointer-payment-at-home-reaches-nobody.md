@@ -8,4 +8,4 @@
 - **Wrong guess:** A draft of the first script wanted the hubs' count to be met in every form. A payment that was pending before the first `backup set` may get its number after the backup's point. That number is not booked, so it takes `restore --all-repeated`.
 - **Cost:** Its line takes no figures, so a part of it cannot be charged.
 - **What stays open:** [One that the backup lacks](unbacked-pointer-payment-at-home-reaches-nobody.md).
-- **Not tried:** A pointer in another currency, with a packet out at a peer's maker when the backup was made. The peer may still have the lost Fulfill, and only a payment to a Tallow address checks that against its receipt.
+- **Missed:** [A pointer in another currency](pointer-swap-at-home-completes-without-its-receipt.md), with a packet out at a peer's maker when the backup was made.

@@ -52,6 +52,9 @@ impl Payments {
         if !self.aftermath.was_restored() || payment.order.account.as_str() == OWN_ACCOUNT {
             return None;
         }
+        if let Some(outside) = &progress.outside {
+            return outside.has_nothing_new_at(cx, self.secrets.home).then_some(payment.sent);
+        }
         let to = payment.order.to.address().filter(|to| to.node == self.secrets.home)?;
         let (id, mut needs) = (payment.id?, Needs::default());
         needs.row(cx, id.bytes);

@@ -7,7 +7,7 @@ use tallow_ilp::stream::{ErrorCode, Frame, Kind, Packet};
 use tallow_ilp::{Code, Reject};
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, SCALE, Total};
-use tallow_wire::{SecretKey, hmac, sha256};
+use tallow_wire::{NodeId, SecretKey, hmac, sha256};
 
 use super::StreamDetails;
 use super::misses::{Offer, Ruling};
@@ -19,7 +19,7 @@ use crate::payments::Payments;
 use crate::payments::envelope::{Envelope, aim_of, unpaid_of};
 use crate::payments::host::Host;
 use crate::payments::receipts::{check_at_hand, fetch_receipt};
-use crate::store::Needs;
+use crate::store::{Needs, Outside};
 use crate::switch::{Passage, Reception};
 use crate::upstream::Upstream;
 
@@ -165,6 +165,15 @@ impl Payments {
         // This node's own payment reads a reply only in an outcome.
         let is_own = matches!(passage.upstream, Upstream::Payment { .. });
         if is_news || is_own { Ok(Reception::Declined(reject)) } else { Err(reject.into()) }
+    }
+}
+
+impl Outside {
+    /// On a node that was restored: whether it goes to the node's own receiver, which has only what the payment has counted.
+    pub(in crate::payments) fn has_nothing_new_at(&self, cx: &mut Context<'_>, home: NodeId) -> bool {
+        let Some(to) = self.tallow_receiver().filter(|to| to.node == home) else { return false };
+        let counted = Amount(self.total.unwrap_or(0)).total();
+        open_receipt(cx, &to, &self.details.destination, true).is_ok_and(|(_, it)| it.stream_total == counted)
     }
 }
 
