@@ -16,6 +16,8 @@ use crate::store::Needs;
 
 const AWAITS_FINISH: Refusal =
     Refusal::Busy("the node has been restored: this waits for `tallow restore --finish`");
+const MAY_BE_DECIDED: Refusal =
+    Refusal::Busy("the node's books may be old, and later ones may have decided on it");
 
 impl Node {
     /// `None` if it will be answered later.
@@ -98,15 +100,20 @@ impl Node {
         check_key(&key)?;
         check_amount(cx, account, id, amount)?;
         let (mut review, mut payout) = find(cx, account, id)?;
+        let may_have_it = matches!(payout.state, RemittanceState::Waiting | RemittanceState::Taken)
+            && payout.key.as_ref().is_none_or(|first| *first == key);
+        if may_have_it && self.may_repeat_lost_local(cx, id) {
+            self.payments.aftermath.expect_takers(cx, id.bytes);
+        }
+        let is_noted = may_have_it && self.payments.aftermath.note_taker(cx, id.bytes, &key);
+        let is_asked_back = self.payments.aftermath.is_asked_back(id.bytes);
         match payout.state {
-            RemittanceState::Taken if payout.key.as_ref() == Some(&key) => return Ok(review),
             // It may repeat a lost one. That is known only once all have had their chance to.
-            RemittanceState::Waiting | RemittanceState::Taken
-                if payout.key.is_none() && self.payments.aftermath.note_taker(cx, id.bytes, &key) =>
-            {
-                return Err(AWAITS_FINISH);
+            _ if is_noted && (payout.key.is_none() || is_asked_back) => return Err(AWAITS_FINISH),
+            RemittanceState::Taken if payout.key.as_ref() == Some(&key) => {
+                return if is_asked_back { Err(MAY_BE_DECIDED) } else { Ok(review) };
             }
-            RemittanceState::Waiting if payout.key.as_ref().is_none_or(|first| *first == key) => {}
+            RemittanceState::Waiting if may_have_it => {}
             RemittanceState::Waiting => {
                 return Err(Refusal::Invalid(
                     "a restore may have lost its taking under another key: use that, or have the operator release it".into(),
@@ -174,10 +181,7 @@ impl Node {
                     "it has been taken, and its payee may have the money: ask whoever took it, and only then return it as taken".into(),
                 ));
             }
-            _ if self.payments.aftermath.is_restoring()
-                && way.to.is_none()
-                && Receipt::of_any_account(cx, id).is_some_and(|it| it.is_from(self.id)) =>
-            {
+            _ if way.to.is_none() && self.may_repeat_lost_local(cx, id) => {
                 self.accounts.policies.check_not_frozen(account)?;
                 self.payments.aftermath.ask_back(cx, id.bytes, (RemittanceState::Returned, reason));
                 return Err(AWAITS_FINISH);
@@ -186,6 +190,12 @@ impl Node {
         }
         self.check_may_decide(account, id)?;
         self.send_review_back(cx, ticket, Review { payout: Some(payout.into()), ..review }, way, wait)
+    }
+
+    /// Whether a request about it may repeat one that was lost with its sender's books, even if the backup lacked it.
+    fn may_repeat_lost_local(&self, cx: &mut Context<'_>, id: Id) -> bool {
+        self.payments.aftermath.is_restoring()
+            && Receipt::of_any_account(cx, id).is_some_and(|it| it.is_from(self.id))
     }
 
     /// A return goes again under the keys of the lost one, so it arrives only once.
@@ -244,7 +254,7 @@ impl Node {
             return Err(AWAITS_FINISH);
         }
         if self.payments.may_have_old_books() || self.payments.aftermath.is_asked_back(id.bytes) {
-            return Err(Refusal::Busy("the node's books may be old, and later ones may have decided on it"));
+            return Err(MAY_BE_DECIDED);
         }
         self.accounts.policies.check_not_frozen(account)
     }

@@ -186,15 +186,21 @@ impl Node {
         let may_lack_returns = self.payments.aftermath.may_lack_exits();
         let settle = |old: &Review| {
             let (mut review, keys) = (old.clone(), takers.get(&old.id.bytes)?);
-            let payout = review.payout.as_mut().filter(|it| it.key.is_none())?;
-            payout.key = keys.first().filter(|_| keys.len() == 1).cloned();
-            let claims = keys.len() + usize::from(self.payments.aftermath.is_asked_back(old.id.bytes));
-            let is_unknown = claims > 1 || may_lack_returns;
-            payout.screened |= is_unknown && payout.state == RemittanceState::Waiting;
+            let payout = review.payout.as_mut()?;
+            payout.screened |= !keys.is_empty() && self.payments.aftermath.is_asked_back(old.id.bytes);
+            if payout.key.is_none() {
+                payout.key = keys.first().filter(|_| keys.len() == 1).cloned();
+                let is_unknown = keys.len() > 1 || may_lack_returns;
+                payout.screened |= is_unknown && payout.state == RemittanceState::Waiting;
+            }
             (review != *old).then_some(review)
         };
         for review in Vec::from_iter(self.accounts.reviews.all_held().filter_map(settle)) {
             self.accounts.reviews.amend(cx, &review);
+            // It is now the operator's, whose word no earlier request may undo.
+            if self.payments.aftermath.is_asked_back(review.id.bytes) {
+                self.payments.aftermath.take_asked_back(cx, review.id.bytes);
+            }
         }
     }
 }

@@ -20,7 +20,8 @@ pub(crate) struct Aftermath {
     restore: Option<Restore>,
     /// The peers that have since listed all the bundles for which they lack an answer.
     heard: BTreeSet<PublicKey>,
-    /// Until the finish: what the books had waiting to be paid out, and up to two keys that have asked to take each.
+    /// Until the finish: what the lost books may have had waiting to be paid out, and up to two keys that have asked to
+    /// take each.
     takers: BTreeMap<EntryKey, Vec<String>>,
     /// Those of them that came from this node, and are to go back after the finish: as what, and with which reason.
     asked_back: BTreeMap<EntryKey, (RemittanceState, String)>,
@@ -167,7 +168,8 @@ impl Aftermath {
 
     /// For a remittance from this node. No other sender's books are there to show that the lost ones had decided so.
     pub fn ask_back(&mut self, cx: &mut Context<'_>, id: EntryKey, decision: (RemittanceState, String)) {
-        if self.takers.contains_key(&id) && !self.is_asked_back(id) {
+        if self.is_restoring() && !self.is_asked_back(id) {
+            self.expect_takers(cx, id);
             self.write(cx, Record::AskedBack(id, Some(decision)));
         }
     }
