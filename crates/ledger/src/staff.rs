@@ -279,7 +279,8 @@ impl Hub {
         if cx.journal.has_accepted_loss() {
             return;
         }
-        for rejected in self.old_rejections.read_on(cx, &self.ledger.oversight) {
+        // A hub keeps every row on its disk.
+        for rejected in self.old_rejections.read_on(cx, &self.ledger.oversight, |_, _| true) {
             let Some(reference) = rejected.quoted("reference") else { continue };
             let [own, onward] = office::keys_of_reference(&reference);
             let is_onward =

@@ -16,33 +16,42 @@ const STEP: Duration = Duration::from_millis(10);
 const STRETCHES_PER_STEP: usize = 4;
 
 /// A restart begins the reading again.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub enum OldRejections {
     #[default]
     Unread,
     Reading {
-        place: u64,
+        /// `None` at the history's end.
+        place: Option<u64>,
         at: Time,
+        /// The rows of their keys have yet to come from the store.
+        waiting: Vec<Approval>,
     },
     Read,
 }
 
 impl OldRejections {
-    pub fn deadline(self) -> Option<Time> {
-        if let Self::Reading { at, .. } = self { Some(at) } else { None }
+    pub fn deadline(&self) -> Option<Time> {
+        if let Self::Reading { at, .. } = self { Some(*at) } else { None }
     }
 
     /// For a request with a key, which may be among those that have yet to be read.
-    pub fn guard(self, need: Need) -> Need {
+    pub fn guard(&self, need: Need) -> Need {
         if matches!(self, Self::Reading { .. }) { need.beyond_allowance() } else { need }
     }
 
     /// The next few. The host gives each to [`Oversight::close_key`] in this round, unless its key has been used.
-    pub fn read_on<K: Keeper>(&mut self, cx: &mut Context<'_>, oversight: &Oversight<K>) -> Vec<Approval> {
-        let notices = match *self {
+    /// `fetch` sends for the row that would show that, and says whether it is at hand.
+    pub fn read_on<K: Keeper>(
+        &mut self,
+        cx: &mut Context<'_>,
+        oversight: &Oversight<K>,
+        mut fetch: impl FnMut(&mut Context<'_>, &Approval) -> bool,
+    ) -> Vec<Approval> {
+        let ((notices, place), mut found) = match self {
             Self::Read => return Vec::new(),
-            Self::Reading { at, .. } if cx.now.time < at => return Vec::new(),
-            Self::Reading { place, .. } => self.read_history::<K>(cx, place),
+            Self::Reading { at, .. } if cx.now.time < *at => return Vec::new(),
+            Self::Reading { place, waiting, .. } => (read_history::<K>(cx, *place), std::mem::take(waiting)),
             Self::Unread if oversight.issued == 0 => return Vec::new(),
             Self::Unread if K::find_rejection(cx, DONE).is_some() => {
                 *self = Self::Read;
@@ -50,40 +59,37 @@ impl OldRejections {
             }
             // None has been dropped from these.
             Self::Unread if oversight.recent.len() < MAX_RECENT => {
-                self.finish::<K>(cx);
-                oversight.recent.clone().into()
+                ((oversight.recent.clone().into(), None), Vec::new())
             }
-            Self::Unread => self.read_history::<K>(cx, 0),
+            Self::Unread => (read_history::<K>(cx, Some(0)), Vec::new()),
         };
         let rejected = notices.into_iter().filter_map(|notice| match notice {
             Notice::Approval(it) if it.state == ApprovalState::Rejected => Some(it),
             _ => None,
         });
         // A hub's rows do not say what they are, so another might read as one of these.
-        rejected.filter(|it| K::find(cx, &key_of(it.id)).is_some()).collect()
+        found.extend(rejected.filter(|it| K::find(cx, &key_of(it.id)).is_some()));
+        let (at_hand, waiting): (Vec<_>, Vec<_>) = found.into_iter().partition(|it| fetch(cx, it));
+        *self = if place.is_none() && waiting.is_empty() {
+            K::keep_rejection(cx, DONE, "read".parse().expect("it is a name"));
+            Self::Read
+        } else {
+            Self::Reading { place, at: cx.now.time + STEP, waiting }
+        };
+        at_hand
     }
+}
 
-    fn read_history<K: Keeper>(&mut self, cx: &mut Context<'_>, mut place: u64) -> Vec<Notice> {
-        let mut notices = Vec::new();
-        for _ in 0..STRETCHES_PER_STEP {
-            if !cx.journal.fetch_values(place) {
-                break;
-            }
-            let Some((values, next)) = cx.journal.values_after(place) else {
-                self.finish::<K>(cx);
-                return notices;
-            };
-            notices.extend(values.iter().filter_map(|value| K::read(value)));
-            place = next;
-        }
-        *self = Self::Reading { place, at: cx.now.time + STEP };
-        notices
+/// With the place to go on from.
+fn read_history<K: Keeper>(cx: &mut Context<'_>, mut place: Option<u64>) -> (Vec<Notice>, Option<u64>) {
+    let mut notices = Vec::new();
+    for _ in 0..STRETCHES_PER_STEP {
+        let Some(from) = place.filter(|place| cx.journal.fetch_values(*place)) else { break };
+        let Some((values, next)) = cx.journal.values_after(from) else { return (notices, None) };
+        notices.extend(values.iter().filter_map(|value| K::read(value)));
+        place = Some(next);
     }
-
-    fn finish<K: Keeper>(&mut self, cx: &mut Context<'_>) {
-        K::keep_rejection(cx, DONE, "read".parse().expect("it is a name"));
-        *self = Self::Read;
-    }
+    (notices, place)
 }
 
 impl<K: Keeper> Oversight<K> {

@@ -7,7 +7,7 @@ use tallow_oversight::{Approval, OldRejections};
 use crate::history::own_account;
 use crate::node::Node;
 use crate::node::tries::note_rejected_try;
-use crate::store::entry_key;
+use crate::store::{Needs, entry_key};
 
 impl Node {
     pub(in crate::node) fn close_rejected_keys(&mut self, cx: &mut Context<'_>) {
@@ -17,16 +17,23 @@ impl Node {
         {
             return;
         }
-        for rejected in self.old_rejections.read_on(cx, &self.oversight) {
-            let Some(((kind, account), key)) = scope_of(&rejected).zip(rejected.quoted("key")) else {
-                continue;
-            };
+        let fetch = |cx: &mut Context<'_>, rejected: &Approval| {
+            key_of(rejected)
+                .is_none_or(|(kind, account, key)| Needs::default().row(cx, entry_key(kind, account, &key)))
+        };
+        for rejected in self.old_rejections.read_on(cx, &self.oversight, fetch) {
+            let Some((kind, account, key)) = key_of(&rejected) else { continue };
             let row = entry_key(kind, account, &key);
             if !self.is_used(cx, row) && self.oversight.close_key(cx, &row, &rejected) && kind == "sent" {
                 note_rejected_try(cx, account, &key);
             }
         }
     }
+}
+
+fn key_of(rejected: &Approval) -> Option<(&'static str, Name, String)> {
+    let (kind, account) = scope_of(rejected)?;
+    Some((kind, account, rejected.quoted("key")?))
 }
 
 /// The kind and the account of its key, by that release's words.
