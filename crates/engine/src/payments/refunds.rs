@@ -29,6 +29,8 @@ impl Payments {
     ) -> Result<(), Refusal> {
         let (order, most) = self.refund_order(cx, host, (account, id), way)?;
         most.inspect(|most| refundable(account, id).write(cx, most));
+        // A payment by hand that it answers with stays its try, wherever a repeat asks it to go.
+        self.note_maker(cx, order.order(), true);
         self.pay(cx, host, ticket, order, None, wait)?;
         // What was added to it could never go back. What an outside sender still brings gets a receipt of its own.
         host.close_receipt(cx, id);
@@ -47,8 +49,9 @@ impl Payments {
         let (key, fixed) = (format!("refund:{id}"), refundable(account, id));
         // It is written ahead of the first try, and counts only if that was not refused.
         let (mut number, mut has_begun) = (1, false);
+        let named = [return_address.as_deref().copied(), way.to];
         while !has_begun && let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
-            (number, has_begun) = (number + 1, it.order.is_try(cx, method, return_address.as_deref()));
+            (number, has_begun) = (number + 1, self.is_try(cx, &it.order, &key, named));
         }
         let (known, review) = (fixed.find(cx).filter(|_| has_begun), Review::find(cx, account, id).ok());
         let held = review.filter(|it| it.state == ReviewState::Held).map_or(Total::ZERO, |it| it.amount);
@@ -66,6 +69,29 @@ impl Payments {
         if order.has_key_of_refund() && is_made_by_hand(cx, order.account, &order.key) == is_try {
             made_by_hand(order.account, &order.key).write(cx, &!is_try);
         }
+    }
+
+    /// For a payment with the key of a try. One by hand counts, or that would be sent twice, if it went to an address
+    /// that is `named` or that a try has had.
+    fn is_try(
+        &mut self,
+        cx: &mut Context<'_>,
+        order: &Order,
+        series: &str,
+        named: [Option<Address>; 2],
+    ) -> bool {
+        let (account, to) = (order.account, order.to.address());
+        if !is_made_by_hand(cx, account, &order.key) || to.is_some() && named.contains(&to.copied()) {
+            return true;
+        }
+        let mut number = 1;
+        while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{series}:{number}")) {
+            if it.order.to == order.to && !is_made_by_hand(cx, account, &it.order.key) {
+                return true;
+            }
+            number += 1;
+        }
+        false
     }
 
     /// The payment that returns a review, from the node's own account. Once that has the money, nothing refuses it.
@@ -99,9 +125,22 @@ impl Payments {
         let (mut usual, mut completed) = (return_address.as_deref().copied(), None);
         let mut may_skip = true;
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
-            if !it.order.is_try(cx, method, return_address.as_deref()) {
-                number += 1;
-                continue;
+            if is_made_by_hand(cx, account, &it.order.key) {
+                // Whether it counts depends on the request, so the shortcut never skips it.
+                may_skip = false;
+                let is_comparable = it.order.from.asset() == method.asset();
+                if !self.is_try(cx, &it.order, &key, [return_address.as_deref().copied(), to])
+                    || !is_comparable && it.standing().is_void()
+                {
+                    number += 1;
+                    continue;
+                }
+                if !is_comparable {
+                    let Order { key, from, .. } = it.order;
+                    return Err(Refusal::Invalid(format!(
+                        "the payment {key:?} has gone there in {from}, so what is left is unknown: pay that by hand"
+                    )));
+                }
             }
             // A try that a later one has followed may have brought a part, to the address that it had by default.
             let elsewhere = to.or(usual.filter(|_| it.is_superseded()));
@@ -197,12 +236,6 @@ impl Order {
     pub fn has_key_of_refund(&self) -> bool {
         let parts = self.key.strip_prefix("refund:").and_then(|rest| rest.split_once(':'));
         parts.is_some_and(|(id, number)| id.parse::<Id>().is_ok() && number.parse::<u64>().is_ok())
-    }
-
-    /// For one that has the key of a try. What was sent to the payer by hand counts, or that would be sent twice.
-    fn is_try(&self, cx: &mut Context<'_>, method: Method, payer: Option<&Address>) -> bool {
-        !is_made_by_hand(cx, self.account, &self.key)
-            || self.from == method && payer.is_some_and(|payer| self.to.address() == Some(payer))
     }
 
     /// For a refund's try. The other payment may have been meant as that refund.
