@@ -2,6 +2,8 @@
 //!
 //! A hedge moves the positions at once. Its money may come to the hubs later, and must then not move them again.
 
+use std::cmp::max_by_key;
+
 use serde::{Deserialize, Serialize};
 use tallow_money::{Name, Ppm, Round, Signed, Total};
 use tallow_wire::WallTime;
@@ -140,18 +142,24 @@ impl Positions {
         let later = &mut self.desk.undoable[place..];
         // Its opposite may be a deal of its own, which closes what swaps have opened since.
         let flat = if change < 0 { before.min(0) } else { before.max(0) };
-        let closes = up_to(-change, flat - held + later.iter().map(|it| it.counted).sum::<i128>());
-        if closes.abs() > counted.abs() {
+        let unhedged = up_to(-change, flat - held + later.iter().map(|it| it.counted).sum::<i128>());
+        // Later hedges may have closed other swaps, so it never counts less than closes the position as it stands.
+        let closes = max_by_key(unhedged, up_to(-change, flat - held), |it| it.abs());
+        if unhedged.abs() > counted.abs() {
             return closes;
         }
         let worth =
             self.assets.get(&asset).and_then(|held| held.mark).map_or(0, |mark| value_of(other, mark));
-        let mut moved = -counted;
-        for hedge in later {
+        let (mut moved, mut recounted) = (-counted, later.to_vec());
+        for hedge in &mut recounted {
             (hedge.before, hedge.mirror) = (hedge.before + moved, hedge.mirror + worth);
             let anew = hedge.still_to_move();
             moved += anew - std::mem::replace(&mut hedge.counted, anew);
         }
+        if closes.abs() > counted.abs().max(moved.abs()) {
+            return closes;
+        }
+        later.copy_from_slice(&recounted);
         moved
     }
 }
@@ -351,6 +359,22 @@ mod tests {
         assert_eq!(then(&[Swap("EUR", -800)]), [0, 0, 0, 800]);
         assert_eq!(then(&[Swap("EUR", -800), Buy("EUR", "USD", -400)]), [-400, 400, -400, 1200]);
         assert_eq!(then(&[Hub("EUR", 800)]), [-800, 800, -800, 800]);
+    }
+
+    #[test]
+    fn a_deal_that_flattens_counts_in_full_whatever_was_hedged_since_its_opposite() {
+        for asset in ["EUR", "KES"] {
+            for amount in [100, 300, 900, 2000, -100, -300, -900, -2000] {
+                let (swap, hedge) = (Swap(asset, amount), Buy(asset, "USD", amount));
+                let back = Swap("EUR", -800);
+                for since in
+                    [[swap, hedge, back], [hedge, swap, back], [back, swap, hedge], [swap, back, hedge]]
+                {
+                    let history = [&PAID[..], &since, &[Buy("EUR", "USD", -800)]].concat();
+                    assert_eq!(after(&history)[..2], [0, 0], "{history:?}");
+                }
+            }
+        }
     }
 
     #[test]
