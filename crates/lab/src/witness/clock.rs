@@ -36,7 +36,23 @@ impl PeerClock {
 
     pub fn expiry(&self, deadline: Time) -> Expiry {
         let (theirs, ours) = self.reading.unwrap_or_default();
-        let earliest = ours + deadline.since(theirs);
-        Expiry { earliest, latest: earliest + self.gained }
+        let ahead = deadline.since(theirs);
+        // The node has taken the tolerance off its deadline, which is much once a jump of time has aged the reading.
+        Expiry { earliest: ours + ahead, latest: ours + ahead + ahead / (TOLERANCE - 1) + self.gained }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_latest_expiry_gives_back_only_what_the_node_took_off_for_drift() {
+        let mut clock = PeerClock::default();
+        clock.read(Time(0), Time(0));
+        for ahead in [7, 1_000, 34_560_000].map(Duration::from_secs) {
+            let Expiry { latest, .. } = clock.expiry(Time(0) + (ahead - ahead / TOLERANCE));
+            assert_eq!(latest, Time(0) + ahead);
+        }
     }
 }
