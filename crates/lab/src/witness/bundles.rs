@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tallow_engine::frame::{Bundle, BundleId, Grant, Proof, Timing, Wait};
+use tallow_engine::frame::{Bundle, BundleId, Grant, Handover, Proof, Timing, Wait};
 use tallow_engine::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN, PAYMENT_MARK, Ticket};
 use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{Now, Time};
@@ -167,7 +167,7 @@ impl Bundles {
             is_forgotten,
             is_early,
             is_noticed: false,
-            is_payment,
+            is_payment: is_payment || matches!(bundle.handover, Handover::Owed { .. }),
             longest: is_payment.then_some(longest),
             delay: Delay::None,
             may_linger: false,
@@ -386,7 +386,7 @@ fn fees<'a>(record: &'a Record, first: &'a Ppm) -> &'a [Ppm] {
 #[cfg(test)]
 mod tests {
     use tallow_engine::Limits;
-    use tallow_engine::frame::{Handover, Hop, Part};
+    use tallow_engine::frame::{Hop, PacketId, Part};
     use tallow_wire::{SecretKey, WallTime, sha256};
 
     use super::super::record::LaneTally;
@@ -740,6 +740,22 @@ mod tests {
         relay.0.hear_delayed(key(1, !1));
         relay.0.extend(key(1, !1), 5000, at(11).time);
         assert_eq!(relay.tally(1).over_extended, 1);
+    }
+
+    #[test]
+    fn only_a_start_lets_a_reimbursements_expiry_move() {
+        for restarts in [false, true] {
+            let mut sender = Relay::new(["USD@hub"; 2]);
+            let handover = Handover::Owed { sender: Default::default(), packet: PacketId::of(&PREIMAGE) };
+            let (until, bundle) = (at(6).time, Bundle { handover, ..sender.bundle(100, vec![]) });
+            sender.0.send(at(1).time, key(1, 1), 1, &bundle, Expiry { earliest: until, latest: until });
+            if restarts {
+                sender.crash(2);
+            }
+            sender.0.hear_delayed(key(1, 1));
+            sender.0.extend(key(1, 1), 5000, at(11).time);
+            assert_eq!(sender.tally(1).over_extended, u32::from(!restarts));
+        }
     }
 
     #[test]

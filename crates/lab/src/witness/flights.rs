@@ -47,7 +47,8 @@ pub struct Flight {
     pub is_early: bool,
     /// Only a notice has come, so the next hop may still reject it.
     pub is_noticed: bool,
-    /// It is of a payment between Tallow nodes. No other's expiry can move.
+    /// It is of a payment between Tallow nodes, or a reimbursement, which a start makes look like one. No other's expiry
+    /// can move.
     pub is_payment: bool,
     /// How far its expiry may be put off, if it still may.
     pub longest: Option<Time>,
