@@ -12,7 +12,7 @@ use tallow_engine::{Output, Request, Ticket};
 use tallow_money::{Method, Total};
 use tallow_wire::{PublicKey, Time, WallTime};
 
-use super::stage::{Answer, Stage};
+use super::stage::{Answer, SECOND, Stage};
 use super::{Counts, Script, World};
 use crate::plan::{Condition, Episode, Instance, Plan, Process};
 use crate::scenario::Disk;
@@ -74,6 +74,7 @@ pub(super) struct State {
     /// Until when a process's store last failed or was slow. `Duration::MAX` while no point has been stored since.
     pub store_troubled_until: BTreeMap<Process, Duration>,
     /// Each stored point, with when it was begun and when it was stored, by its process's clock.
+    /// One that came within a second of its process's death is left out.
     pub points: Vec<(Process, WallTime, WallTime)>,
     pub has_stalled: bool,
     pub findings: Findings,
@@ -205,7 +206,14 @@ impl Troupe {
             Notice::Halted { ref cause, disk_failed: false } => {
                 _ = state.halts.insert(process, cause.clone())
             }
-            Notice::Halted { .. } | Notice::Killed => {}
+            // A payment looks once a second while its store is down, and after a start it needs a new point.
+            Notice::Killed => {
+                let died = mesh.wall(process);
+                state.points.retain(|(of, _, stored)| {
+                    *of != process || died.since(*stored) >= SECOND || died < *stored
+                });
+            }
+            Notice::Halted { .. } => {}
         }
         Some(notice)
     }
