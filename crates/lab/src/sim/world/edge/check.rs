@@ -218,8 +218,10 @@ impl Edge<'_> {
             return self.abandon(bought, Doubt::WriteOff).await;
         }
         if ended.is_err()
-            && self.stage.plan().scenario.network.funding < 1.0
-            && self.fund_short_maker(&self.payment(bought).await?).await?
+            && let payment = self.payment(bought).await?
+            && (self.relieve_own_maker(&payment)
+                || self.stage.plan().scenario.network.funding < 1.0
+                    && self.fund_short_maker(&payment).await?)
         {
             let look = async || Ok(Some(self.payment(bought).await?).filter(|it| it.in_doubt == Total::ZERO));
             return self.stage.until("a reimbursement had passed a maker with money", look).await;
