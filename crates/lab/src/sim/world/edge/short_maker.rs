@@ -17,7 +17,7 @@ impl Edge<'_> {
         let (stage, plan) = (self.stage, self.stage.plan());
         let Some((maker, place)) = refusing_maker(plan, payment, self.exit) else { return Ok(false) };
         let method = &plan.methods[place];
-        let needed = method.worth(plan.most_paid_usd(payment.order.from, payment.in_doubt));
+        let needed = method.worth_at_least(plan.most_paid_usd(payment.order.from, payment.in_doubt));
         let sheets = reply!(Books, stage.must(maker, Business::Books).await?);
         let short =
             sheets.iter().find(|it| it.method == method.name && it.equity.is_some_and(|own| own < needed));
