@@ -14,7 +14,7 @@ use tallow_money::{Signed, Total};
 
 use super::desk::reply;
 use super::stage::{SECOND, Stage};
-use super::underwriting::{Firm, follow, restored};
+use super::underwriting::{Firm, follow, restored, unproven};
 use crate::plan::customer;
 
 const HOLDER: &str = "Bruno Otieno";
@@ -52,7 +52,8 @@ pub(super) async fn play(stage: &Stage, mut firm: Firm<'_>) -> Result<()> {
         try_join_all(keys.iter().map(|key| remit(stage, firm, key))).await?.into_iter().sum();
 
     stage.eventually(async |stage| check_sender(stage, firm, keys, funds).await).await?;
-    stage.book(firm.from.0, funds, stage.balance(firm.from).await?.balance);
+    let left = stage.balance(firm.from).await?;
+    stage.book(firm.from.0, funds, left.balance + left.held);
     if !firm.is_to_liar {
         let got = stage.balance(firm.to).await?;
         ensure!((got.balance, got.held) == (paid_out, Total::ZERO), "{paid_out} was paid out by {got:?}");
@@ -62,14 +63,15 @@ pub(super) async fn play(stage: &Stage, mut firm: Firm<'_>) -> Result<()> {
 }
 
 async fn check_sender(stage: &Stage, Firm { from, .. }: Firm<'_>, keys: &[&str], funds: Total) -> Result<()> {
-    let mut left = Signed::from(funds);
+    let (mut left, mut held) = (Signed::from(funds), Total::ZERO);
     for key in keys {
         if let Ok(payment) = stage.read_payment(from.0, from.1, key).await {
             left = left - payment.sent + restored(&payment);
+            held += unproven(&payment);
         }
     }
     let balance = stage.balance(from).await?;
-    ensure!(left == balance.balance.into(), "{left} is left: {balance:?}");
+    ensure!((left - held, held) == (balance.balance.into(), balance.held), "{left} is left: {balance:?}");
     Ok(())
 }
 

@@ -107,7 +107,8 @@ pub async fn play(stage: Stage) -> Result<()> {
     let budgets = reply!(Budgets, stage.must(node, Business::Budgets).await?);
     let is_within = budgets.iter().all(|it| it.lost + it.reserved <= it.terms.amount);
     ensure!(is_within && lost <= budget, "node{node} has lost {lost}, with {budgets:?}");
-    stage.book(node, funds + lost, stage.balance(from).await?.balance + stage.balance(fees).await?.balance);
+    let left = stage.balance(from).await?;
+    stage.book(node, funds + lost, left.balance + left.held + stage.balance(fees).await?.balance);
     if !firm.is_to_liar {
         stage.book(to.0, Total::ZERO, stage.balance(to).await?.balance);
     }
@@ -116,16 +117,17 @@ pub async fn play(stage: Stage) -> Result<()> {
 
 /// A late return may come between two of its readings.
 async fn check_account(stage: &Stage, firm: Firm<'_>, keys: &[Option<String>], funds: Total) -> Result<()> {
-    let (mut left, mut delivered) = (Signed::from(funds), Total::ZERO);
+    let (mut left, mut delivered, mut held) = (Signed::from(funds), Total::ZERO, Total::ZERO);
     for key in keys.iter().flatten() {
         let payment = stage.read_payment(firm.from.0, firm.from.1, key).await?;
         ensure!(restored(&payment) <= payment.sent, "too much came back of {payment:?}");
         (left, delivered) = (left - payment.sent + restored(&payment), delivered + payment.delivered);
+        held += unproven(&payment);
     }
     let balance = stage.balance(firm.from).await?;
     ensure!(
-        (left, balance.reserved)
-            == (balance.balance.into(), balance.overdue + balance.lost + balance.unanswered),
+        (left - held, held, balance.reserved)
+            == (balance.balance.into(), balance.held, balance.overdue + balance.lost + balance.unanswered),
         "{left} is left: {balance:?}"
     );
     if !firm.is_to_liar {
@@ -137,6 +139,12 @@ async fn check_account(stage: &Stage, firm: Firm<'_>, keys: &[Option<String>], f
 
 pub(super) fn restored(payment: &Payment) -> Total {
     payment.returned.as_ref().and_then(|it| it.restored).unwrap_or_default()
+}
+
+/// The part of that which waits for the operator: a charged doubt that was overdue, and never arrived by the receiver's word.
+pub(super) fn unproven(payment: &Payment) -> Total {
+    let doubt = payment.unconfirmed.as_deref().zip(payment.returned.as_deref());
+    doubt.map_or(Total::ZERO, |((_, overdue), returned)| returned.unarrived.min(*overdue))
 }
 
 /// Gives the key, if a payment was made under it.
