@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tallow_engine::frame::Bundle;
 use tallow_ilp::Code;
 use tallow_money::{Amount, Method, Total};
@@ -20,6 +20,9 @@ pub struct Deliveries {
     packets: BTreeMap<Key, Packet>,
     /// By destination: the conditions of all that the node was sent, whatever it answered.
     had: BTreeMap<String, BTreeSet<[u8; 32]>>,
+    /// How often a hostile peer has sent each condition under an id for which the node need have had no answer.
+    sent_anew: BTreeMap<[u8; 32], usize>,
+    known: FxHashSet<Key>,
     /// What it sent, and whether it has surely charged a customer for a Fulfill.
     sent: FxHashMap<Conditions, bool>,
     /// A fulfilled and forgotten packet that is coming again, and what its lane had earned before.
@@ -61,6 +64,10 @@ impl Deliveries {
         self.sent.get(&Conditions::of_packet(condition)) == Some(&true)
     }
 
+    pub fn times_sent_anew(&self, condition: [u8; 32]) -> usize {
+        self.sent_anew.get(&condition).copied().unwrap_or(0)
+    }
+
     /// By condition, so a packet counts once, however often it came.
     pub fn most_brought(
         &self,
@@ -87,11 +94,14 @@ impl Deliveries {
         }
     }
 
-    pub(super) fn receive(&mut self, key: Key, bundle: &Bundle<'_>) {
+    pub(super) fn receive(&mut self, key: Key, bundle: &Bundle<'_>, is_honest: bool) {
         if let [part] = &bundle.parts[..]
             && self.watched.contains(bundle.destination)
         {
             self.had.entry(bundle.destination.into()).or_default().insert(part.condition);
+            if !is_honest && self.known.insert(key) {
+                *self.sent_anew.entry(part.condition).or_default() += 1;
+            }
             let (destination, condition, amount) = (bundle.destination.into(), part.condition, part.amount);
             let new = Packet {
                 destination,
@@ -142,6 +152,7 @@ impl Deliveries {
     }
 
     pub(super) fn forget(&mut self, key: Key) {
+        self.known.remove(&key);
         self.packets.entry(key).and_modify(|it| (it.is_forgotten, it.may_be_recharged) = (true, true));
     }
 

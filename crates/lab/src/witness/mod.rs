@@ -269,7 +269,7 @@ impl Witness {
                 bundles.hear_open(now.time, peer, &[(id, Wait::Until(deadline))]);
             }
             Frame::Prepare(bundle) => {
-                self.deliveries.get_mut().receive(key(bundle.id), &bundle);
+                self.deliveries.get_mut().receive(key(bundle.id), &bundle, *honest);
                 self.entering = (!bundle.route.is_empty()).then_some(key(bundle.id));
                 let lane = lanes.get(&bundle.method);
                 lane.into_iter().for_each(|&lane| bundles.receive(now.time, key(bundle.id), lane, &bundle));

@@ -335,7 +335,7 @@ impl Edge<'_> {
     ) -> Result<()> {
         let (stage, plain, mut given) = (self.stage, self.plain_address(), BTreeMap::<String, Given>::new());
         let (mut carried, mut copies) = (BTreeMap::<_, Total>::new(), BTreeMap::<_, Vec<_>>::new());
-        let mut repeated = BTreeSet::new();
+        let (mut repeated, mut times) = (BTreeSet::new(), BTreeMap::<_, usize>::new());
         for packet in self.given.take() {
             let row = (HEXLOWER.encode(&packet.prepare.condition), packet.account);
             copies.entry(row).or_default().push((Amount(packet.prepare.amount), packet.is_taken));
@@ -345,6 +345,15 @@ impl Edge<'_> {
             if packet.is_taken && !packet.is_answered && packet.prepare.destination != plain {
                 stage.count("packets reimbursed");
             }
+            let times = times.entry(packet.prepare.condition).and_modify(|it| *it += 1).or_insert(1);
+            let sent = stage
+                .mesh()
+                .node(self.exit)
+                .layer
+                .deliveries
+                .borrow()
+                .times_sent_anew(packet.prepare.condition);
+            let is_sent_anew = *times <= sent && self.was_kept(&packet.prepare);
             let earlier = given.insert(HEXLOWER.encode(&packet.prepare.condition), packet);
             // Only a plain packet that its connector has rejected may come again, or one that a hostile hop pays for again.
             let may_repeat = |it: &Given| {
@@ -354,7 +363,10 @@ impl Edge<'_> {
                 }
                 (!it.is_taken || self.was_exposed(&it.prepare)) && it.prepare.destination == plain
             };
-            ensure!(earlier.as_ref().is_none_or(may_repeat), "a packet was given again: {earlier:?}");
+            ensure!(
+                earlier.as_ref().is_none_or(may_repeat) || is_sent_anew,
+                "a packet was given again: {earlier:?}"
+            );
             repeated.extend(earlier.map(|it| HEXLOWER.encode(&it.prepare.condition)));
         }
 
