@@ -236,7 +236,12 @@ impl<'a> Run<'a> {
         let keeps_method = from == to
             && plan.scenario.traffic.slippage_ppm < 2 * SWAP_COST.0
             && has_way(plan, payment, |_, lane| lane.method == from);
-        !has_way(plan, payment, |node, lane| !is_spent(node, lane) && (lane.method == from || !keeps_method))
+        // Only a swap's route comes back to its sender.
+        let goes_back =
+            |node, lane: &Lane| lane.peer_of(node) == payment.sender && payment.sender != payment.receiver;
+        !has_way(plan, payment, |node, lane| {
+            !is_spent(node, lane) && !goes_back(node, lane) && (lane.method == from || !keeps_method)
+        })
     }
 
     /// The most that a lane's limit lets its hold have, beside what its payee has counted and then denied, if it has.
