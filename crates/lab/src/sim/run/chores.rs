@@ -197,7 +197,10 @@ impl Run<'_> {
                 self.tinker();
                 self.repeat(Chore::Tinker, self.options.changes_per_s);
             }
-            Chore::CheckSwallowed(act) if self.troupe.as_ref().is_some_and(|it| !it.is_done()) => {
+            // The second act has faults of its own, and begins only once no script of the first waits.
+            Chore::CheckSwallowed(act)
+                if self.put_back.is_empty() && self.troupe.as_ref().is_some_and(|it| !it.is_done()) =>
+            {
                 self.begin(&act, &[CHECK_SWALLOWED])
             }
             Chore::CheckSwallowed(_) | Chore::Check | Chore::Reset | Chore::Tinker => {}
