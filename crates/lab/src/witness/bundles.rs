@@ -576,6 +576,23 @@ mod tests {
     }
 
     #[test]
+    fn a_notice_can_be_taken_back_after_its_fulfill_only_across_a_crash() {
+        for (crashes, acknowledged) in [(false, 100), (true, 0)] {
+            let mut relay = Relay::new(["USD@hub"; 2]);
+            relay.forward(1, 1, 100, 100);
+            relay.0.hear_fulfill(at(1), key(1, !1), &PROOFS, true);
+            relay.0.fulfil(at(1).time, key(0, 1), Amount(100), &PROOFS);
+            relay.0.hear_fulfill(at(1), key(1, !1), &PROOFS, false);
+            if crashes {
+                relay.crash(2);
+            }
+            relay.0.hear_reject(key(1, !1));
+            relay.0.forget(key(1, !1));
+            assert_eq!(relay.tally(1).acknowledged, Total(acknowledged));
+        }
+    }
+
+    #[test]
     fn a_node_must_ask_for_every_unanswered_flight_however_old() {
         for (is_named, dropped) in [(true, 0), (false, 1)] {
             let mut relay = Relay::new(["USD@hub"; 2]);

@@ -272,6 +272,8 @@ impl Flights {
             if let Stage::Fulfilled { surely_counts } = &mut flight.stage {
                 *surely_counts = false;
             }
+            // The crash may have taken the Fulfill that followed a notice.
+            flight.is_noticed |= flight.stage == Stage::Due;
             // The start has broken a relay's link ahead. Whatever time it had, its source must give again.
             flight.delay = if flight.source.is_some() { Delay::Asked } else { Delay::None };
             flight.may_linger = flight.source.is_some();
@@ -352,7 +354,7 @@ impl Flights {
         let flight = books.record.flight(&key).filter(|flight| flight.stage != Stage::Rejected)?;
         let flight = Flight { is_noticed: is_notice && (flight.is_noticed || !flight.is_heard), ..flight };
         if flight.stage == Stage::Due {
-            books.put(key, is_notice.then_some(flight));
+            books.put(key, Some(flight));
             return None;
         }
         if Conditions::met_by(proofs) != flight.conditions {
@@ -497,7 +499,7 @@ impl Flights {
             );
         }
         if let Some(flight) =
-            books.record.flight(&key).filter(|it| !matches!(it.stage, Stage::Fulfilled { .. }))
+            books.record.flight(&key).filter(|it| !matches!(it.stage, Stage::Fulfilled { .. } | Stage::Due))
         {
             books.set_stage(key, flight, Stage::Rejected);
         }
