@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tallow_engine::frame::Bundle;
+use tallow_engine::frame::{Bundle, Frame, Timing};
 use tallow_ilp::Code;
 use tallow_money::{Amount, Method, Total};
 
@@ -12,6 +12,11 @@ use super::record::Key;
 
 /// A node's answers about a bundle that it does not know: with whole books, and without.
 const NEVER_ARRIVED: [Code; 2] = [Code::T01_PEER_UNREACHABLE, Code::R00_TRANSFER_TIMED_OUT];
+
+/// Whether a packet may have arrived in spite of this Reject.
+pub fn leaves_open(code: Code) -> bool {
+    matches!(code, Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR)
+}
 
 #[derive(Default)]
 pub struct Deliveries {
@@ -25,6 +30,12 @@ pub struct Deliveries {
     known: FxHashSet<Key>,
     /// What it sent, and whether it has surely charged a customer for a Fulfill.
     sent: FxHashMap<Conditions, bool>,
+    /// Those of its customers' packets that it was told had not arrived.
+    refused: FxHashSet<Conditions>,
+    /// The conditions that it has rejected, or has passed on as a hostile hop.
+    dealt_with: BTreeSet<[u8; 32]>,
+    /// Those of them that it has sent after that, as a hostile hop.
+    replayed: BTreeSet<[u8; 32]>,
     /// A fulfilled and forgotten packet that is coming again, and what its lane had earned before.
     replay: Option<(Key, Total)>,
 }
@@ -68,6 +79,14 @@ impl Deliveries {
         self.sent_anew.get(&condition).copied().unwrap_or(0)
     }
 
+    pub fn has_replayed(&self, condition: [u8; 32]) -> bool {
+        self.replayed.contains(&condition)
+    }
+
+    pub fn was_refused(&self, condition: [u8; 32]) -> bool {
+        self.refused.contains(&Conditions::of_packet(condition))
+    }
+
     /// By condition, so a packet counts once, however often it came.
     pub fn most_brought(
         &self,
@@ -88,9 +107,28 @@ impl Deliveries {
         }
     }
 
+    /// It sends floods, so a frame is read only if it may hold a packet that it has had.
+    pub(super) fn send_as_hostile(&mut self, frame: &[u8]) {
+        if !self.had.is_empty()
+            && let Ok(Some(Frame::Prepare(bundle))) = Frame::read(frame)
+            && let [part] = &bundle.parts[..]
+            && bundle.timing != Timing::Resent
+            && self.has_had(bundle.destination, part.condition)
+            && !self.dealt_with.insert(part.condition)
+        {
+            self.replayed.insert(part.condition);
+        }
+    }
+
     pub(super) fn pay(&mut self, flights: impl Iterator<Item = Conditions>) {
         if !self.sent.is_empty() {
             flights.for_each(|it| _ = self.sent.entry(it).and_modify(|is_paid| *is_paid = true));
+        }
+    }
+
+    pub(super) fn hear_refusal(&mut self, flight: Conditions, code: Code) {
+        if !leaves_open(code) && self.sent.contains_key(&flight) {
+            self.refused.insert(flight);
         }
     }
 
@@ -161,6 +199,7 @@ impl Deliveries {
     }
 
     pub(super) fn reject(&mut self, key: Key, code: Code) {
+        self.dealt_with.extend(self.packets.get(&key).map(|it| it.condition));
         let is_unknown = |packet: &Packet| packet.is_asked_again && NEVER_ARRIVED.contains(&code);
         if self.packets.get(&key).is_some_and(|packet| !packet.is_fulfilled && !is_unknown(packet)) {
             self.packets.remove(&key);

@@ -26,6 +26,7 @@ use accounts::Accounts;
 use bundles::Bundles;
 use clock::PeerClock;
 use deliveries::Deliveries;
+pub(crate) use deliveries::leaves_open;
 use lane::Lane;
 use prices::PriceWatch;
 use record::Key;
@@ -295,7 +296,12 @@ impl Witness {
             }
             Frame::Delayed(ids) => ids.into_iter().for_each(|id| bundles.hear_delayed(key(id))),
             Frame::Extended(grants) => bundles.hear_extended(now, peer, &grants),
-            Frame::Reject(id, _) => bundles.hear_reject(key(id)),
+            Frame::Reject(id, rejection) => {
+                if let Some(own) = bundles.record.flight(&key(id)).filter(|it| it.source.is_none()) {
+                    self.deliveries.get_mut().hear_refusal(own.conditions, rejection.reject.code);
+                }
+                bundles.hear_reject(key(id));
+            }
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.hear_forget(key(id), *honest)),
             Frame::Prices(_) => bundles.prices.is_suspect |= !*honest,
             _ => {}
@@ -304,7 +310,7 @@ impl Witness {
 
     fn on_said(&mut self, now: Time, peer: usize, frame: &[u8]) {
         if self.ignores_sent && Kind::is_among(&[Kind::Prepare], frame) {
-            return;
+            return self.deliveries.get_mut().send_as_hostile(frame);
         }
         let Ok(Some(frame)) = Frame::read(frame) else { return };
         tracing::trace!(peer, said = ?frame);

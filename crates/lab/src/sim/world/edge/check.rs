@@ -7,7 +7,7 @@ use data_encoding::HEXLOWER;
 use futures_util::future::try_join_all;
 use tallow_engine::books::UnpaidPacket;
 use tallow_engine::{Doubt, LONGEST_EXPIRY, Payment, PaymentState, Reply, Request};
-use tallow_ilp::{Code, Prepare};
+use tallow_ilp::Prepare;
 use tallow_money::{Amount, Total};
 
 use super::connectors::LATE_BOOKING;
@@ -20,6 +20,7 @@ use crate::scenario::Act;
 use crate::sim::world::bills::{keeps_frames, most_given, replayable};
 use crate::sim::world::desk::{check_ending, reply};
 use crate::sim::world::stage::{Answer, SECOND};
+use crate::witness::leaves_open;
 
 /// A reimbursement in pieces is rounded down at each fee. It is in billionths of a dollar.
 const CRUMB: f64 = 100.0;
@@ -66,6 +67,12 @@ impl Edge<'_> {
         let mut keepers = (0..self.stage.plan().nodes.len()).filter(|node| keeps_frames(self.stage, *node));
         keepers
             .any(|it| self.stage.mesh().node(it).layer.deliveries.borrow().has_had(destination, *condition))
+    }
+
+    /// Whether such a hop has sent it a second time, or after its own Reject.
+    fn was_sent_again(&self, prepare: &Prepare) -> bool {
+        let mut keepers = (0..self.stage.plan().nodes.len()).filter(|node| keeps_frames(self.stage, *node));
+        keepers.any(|it| self.stage.mesh().node(it).layer.deliveries.borrow().has_replayed(prepare.condition))
     }
 
     fn was_exposed(&self, prepare: &Prepare) -> bool {
@@ -152,8 +159,12 @@ impl Edge<'_> {
     fn gifts(&self, bought: &Bought, payment: &Payment) -> Total {
         let (given, mut seen) = (self.given.borrow(), BTreeSet::new());
         let own = given.iter().filter(|it| it.prepare.destination == bought.details.destination);
-        let copies =
-            own.filter(|it| !seen.insert(it.prepare.condition) && it.is_taken && self.was_kept(&it.prepare));
+        // Its first copy may have been turned back before it came to a connector.
+        let copies = own
+            .filter(|it| {
+                !seen.insert(it.prepare.condition) || it.was_refused && self.was_sent_again(&it.prepare)
+            })
+            .filter(|it| it.is_taken && self.was_kept(&it.prepare));
         let at_shop = bought.shop.into_iter().flat_map(|(node, _)| {
             let (destination, method) = (&bought.details.destination, self.stage.plan().home(node).name);
             self.stage.mesh().node(node).layer.deliveries.borrow().repaid(destination, method)
@@ -425,10 +436,6 @@ impl Edge<'_> {
         }
         Ok(())
     }
-}
-
-fn leaves_open(code: Code) -> bool {
-    matches!(code, Code::R00_TRANSFER_TIMED_OUT | Code::T00_INTERNAL_ERROR)
 }
 
 fn is_sum_of_some(sum: Total, amounts: impl Iterator<Item = Amount>) -> bool {

@@ -50,11 +50,14 @@ impl Edge<'_> {
         stage.tell(format_args!("{account} is given {} for {}", prepare.amount, prepare.destination));
         let (starts, place) = (stage.starts(exit), (prepare.amount > 0).then(|| self.given.borrow().len()));
         if place.is_some() {
+            let was_refused =
+                stage.mesh().node(self.payer.0).layer.deliveries.borrow().was_refused(prepare.condition);
             self.given.borrow_mut().push(Given {
                 account,
                 prepare: prepare.clone(),
                 is_taken: false,
                 is_answered: false,
+                was_refused,
             });
         }
         let refusal = |code| Err(Reject::new(code, "", ""));

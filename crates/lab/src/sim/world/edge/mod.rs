@@ -59,6 +59,8 @@ struct Given {
     is_taken: bool,
     /// The node had its Fulfill in time, as far as the connector knows.
     is_answered: bool,
+    /// Its sender had been told before that it had not arrived.
+    was_refused: bool,
 }
 
 struct Bought {
