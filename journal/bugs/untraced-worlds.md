@@ -90,16 +90,16 @@ Six of the seeds from 1,000,001 failed at 7dddbd75. They are traced below.
 | 2,008,000 to 2,010,499 | f32d427f, with the node's fix and most of the changes below | 2 |
 | 2,010,000 to 2,012,499 | The same, with all of them | 1 |
 
-The goal of 20,000 clean seeds in a row was not reached. One cause was in the node: [2004580](better-rate-leaves-doubt-open.md). These were in the lab, and each seed passes with the changes. The changes wait for a second reader, and are not in the lab yet.
+The goal of 20,000 clean seeds in a row was not reached. One cause was in the node: [2004580](better-rate-leaves-doubt-open.md). These were in the lab, and each seed passed with the changes. [A second reader](../changed-checks-15.md) had two of them made stricter.
 
 | Seed | Cause | Change |
 |---|---|---|
-| 1003292 | **Nobody paid twice but a hostile hop.** It passed a Reject back to the sender, and then replayed the packet with its own money. The customer was charged for the five packets that were counted | A packet that a replayer has had counts as its gift if the sender had a definite Reject before a connector was given it |
+| 1003292 | **Nobody paid twice but a hostile hop.** It passed a Reject back to the sender, and then replayed the packet with its own money. The customer was charged for the five packets that were counted | A packet that a replayer has had counts as its gift if the sender had a definite Reject before a connector was given it, and the replayer sent it a second time or after its own Reject |
 | 1003292, later | A replayer had one packet given three times, and the world allowed one copy for each attempt | A further copy needs a new id or a `Forget` of its own, from a hostile peer |
 | 1002362, 1002707 | A jump of time had aged a clock's reading, and the node took 1 part in 2,000 of that age off a deadline. The witness took the shortened one for the node's own. In both the offer was within the source's | The latest expiry has that part put back |
 | 1002710 | A restarted sender gave a reimbursement the extra time. The journal keeps no destination, and the wait is at the sender's own cost | Allowed after a start. An outside packet still gets none |
 | 1000300 | The only point before the timeout came 0.7 s before a crash. A payment looks once a second, and needs a new point after a start | A point in a run's last second does not count |
-| 2001981 | A hop with every copy put back denied a packet, about 1 ms before its hub halted it. The receiver had the packet, the sender paid another, and the last node listed the first as unpaid. That is the stated limit of old books. 553038 and 770519 may be the same, and no longer fail | Only a packet that the hop had, and denied between that start and its halt, is excused |
+| 2001981 | A hop with every copy put back denied a packet, about 1 ms before its hub halted it. The receiver had the packet, the sender paid another, and the last node listed the first as unpaid. It had no mirrors, so nothing could show it that its disk was old, which is a stated limit. The worlds of 553038 and 770519 have no mirrors either. They have moved, and were not traced again | Only "the bundle did not arrive" is excused, from a hop without mirrors, for a packet that it had before it went back, and until its halt. The seed had moved by then, so this stricter form was not run on the history that failed |
 | 2000897 | The sender's own node refused a reimbursement at its position limit | Its operator withdraws that much, and the reimbursement must then pass |
 | 2003980 | What a short maker needed was under a cent, and was rounded down to nothing | It is rounded up |
 | 2004456, 2006233 | An overdue charged doubt was held for review with its return, as the reference says | The world demands exactly that amount in `held` |
@@ -107,9 +107,11 @@ The goal of 20,000 clean seeds in a row was not reached. One cause was in the no
 | 2007437 | The only way round two spent holds went back through the sender, which no route does | That is no way |
 | 2009755 | A crash took a Fulfill that followed a notice, and a hostile next hop then took the notice back. The witness had stopped following the flight | It follows it until the `Forget` |
 
+The reader also noted that a node with mirrors does not doubt its start if its hub has given it no mark. That was read in the code, and not run.
+
 Two are open.
 
 | Seed | Shows | As far as is known |
 |---|---|---|
-| 2009849 | A reimbursement never passes | The last node refuses it for want of credit on its lane from the relay. A node of that world pumps and captures, which spends its holds. That it is this relay was not checked |
-| 2012376 | A node waits for a hub that should end its doubt | The words of 840827. Not traced |
+| 2009849 | A reimbursement never passes | Its only relay is the node that pumps and captures. It took all of the last node's hold, and left its own hold for that node empty, so the last node rightly refuses for want of credit. The world allows for such a spent hold in its probes, and not for a reimbursement. That the relay's own limit keeps it from funding again was not checked. It still fails |
+| 2012376 | A node waits for a hub that should end its doubt | The hub ran for 3 s on its old data before it accepted the loss. The node talked to it then, was killed, and waited for a mirror until after the acceptance. So it seems right to wait for its operator, while the world takes any meeting since the rollback for one with the restored hub. Noting the loss again at the acceptance should mend that, and was not run. The seed has moved, and passes with no fix |
