@@ -22,7 +22,7 @@ def case(net):
     hub.must("ledger", "deposit", a.invite, "100000", "USD", "--customer", "carol")
     wire = ["ledger", "deposit", b.invite, "800", "USD", "--key", "wire-7731"]
     hub.must(*wire)
-    history, backup = hub.folder / "data" / "history", net.folder / "backup"
+    history = hub.folder / "data" / "history"
     with ThreadPoolExecutor(8) as pool:
         for batch in range(100):
             if (history / "manifest").exists():
@@ -41,12 +41,13 @@ def case(net):
         hub.start()
         need("the index", (history / "manifest").exists)
 
-    rebuild()
-    shutil.copytree(history, backup)
-    for _ in range(20):
+    # A run's size depends on its salt, and the first may have a rare one. So any earlier one will do.
+    for _ in range(21):
         rebuild()
-        if (history / "run-0").stat().st_size == (backup / "run-0").stat().st_size:
+        backup = net.folder / f"backup-{(history / 'run-0').stat().st_size}"
+        if backup.exists():
             break
+        shutil.copytree(history, backup)
     else:
         raise SetupError("the runs never had the same size")
     hub.stop(signal.SIGTERM)
