@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tallow_engine::frame::{Bundle, Frame, Timing};
-use tallow_ilp::{Code, Reject};
+use tallow_ilp::Code;
 use tallow_money::{Amount, Method, Total};
 
 use super::arrivals::Conditions;
@@ -12,7 +12,6 @@ use super::record::Key;
 
 /// A node's answers about a bundle that it does not know: with whole books, and without.
 const NEVER_ARRIVED: [Code; 2] = [Code::T01_PEER_UNREACHABLE, Code::R00_TRANSFER_TIMED_OUT];
-const NOT_ARRIVED: &str = "the bundle did not arrive";
 
 /// Whether a packet may have arrived in spite of this Reject.
 pub fn leaves_open(code: Code) -> bool {
@@ -37,10 +36,6 @@ pub struct Deliveries {
     dealt_with: BTreeSet<[u8; 32]>,
     /// Those of them that it has sent after that, as a hostile hop.
     replayed: BTreeSet<[u8; 32]>,
-    /// What it had received when its only disk went back, until something has shown it that.
-    lost_unawares: BTreeMap<Key, [u8; 32]>,
-    /// The conditions of those of them that it has denied meanwhile.
-    denied_unawares: BTreeSet<[u8; 32]>,
     /// A fulfilled and forgotten packet that is coming again, and what its lane had earned before.
     replay: Option<(Key, Total)>,
 }
@@ -82,18 +77,6 @@ impl Deliveries {
 
     pub fn times_sent_anew(&self, condition: [u8; 32]) -> usize {
         self.sent_anew.get(&condition).copied().unwrap_or(0)
-    }
-
-    pub fn go_back_unawares(&mut self) {
-        self.lost_unawares = self.packets.iter().map(|(key, it)| (*key, it.condition)).collect();
-    }
-
-    pub fn notice_loss(&mut self) {
-        self.lost_unawares.clear();
-    }
-
-    pub fn has_denied_unawares(&self, condition: [u8; 32]) -> bool {
-        self.denied_unawares.contains(&condition)
     }
 
     pub fn has_replayed(&self, condition: [u8; 32]) -> bool {
@@ -215,10 +198,7 @@ impl Deliveries {
         self.packets.entry(key).and_modify(|packet| packet.is_asked_again = packet.is_forgotten);
     }
 
-    pub(super) fn reject(&mut self, key: Key, &Reject { code, ref message, .. }: &Reject) {
-        if code == Code::T01_PEER_UNREACHABLE && message == NOT_ARRIVED {
-            self.denied_unawares.extend(self.lost_unawares.get(&key));
-        }
+    pub(super) fn reject(&mut self, key: Key, code: Code) {
         self.dealt_with.extend(self.packets.get(&key).map(|it| it.condition));
         let is_unknown = |packet: &Packet| packet.is_asked_again && NEVER_ARRIVED.contains(&code);
         if self.packets.get(&key).is_some_and(|packet| !packet.is_fulfilled && !is_unknown(packet)) {

@@ -349,7 +349,7 @@ impl Witness {
                 bundles.fulfil(now, key(id), counted, &proofs);
             }
             Frame::Reject(id, rejection) => {
-                self.deliveries.get_mut().reject(key(id), &rejection.reject);
+                self.deliveries.get_mut().reject(key(id), rejection.reject.code);
                 bundles.reject(now, key(id));
             }
             Frame::Forget(ids) => ids.into_iter().for_each(|id| bundles.forget(key(id))),

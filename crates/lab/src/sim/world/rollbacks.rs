@@ -209,16 +209,11 @@ async fn put_back(stage: &Stage, process: Process) -> Result<()> {
     set(stage, &copies, Some(Disk::Old));
     stage.take_halt(process);
     stage.sleep(stage.millis(&[1, 500, 6_000])).await;
-    if let (true, Process::Node(node)) = (must_notice, process) {
-        // With mirrors it knows that nobody has witnessed its start, and may deny nothing.
-        if stage.mesh().mirrors_of(process).is_empty() {
-            stage.mesh().node(node).layer.deliveries.borrow_mut().go_back_unawares();
-        }
+    if must_notice {
         set(stage, &copies, None);
         stage
             .until(&format!("{process} saw that it had gone back"), async || Ok(stage.take_halt(process)))
             .await?;
-        stage.mesh().node(node).layer.deliveries.borrow_mut().notice_loss();
         stage.count("nodes that saw they had gone back");
     } else if matches!(process, Process::Hub(_)) && stage.once_in(2) {
         set(stage, &copies, None);

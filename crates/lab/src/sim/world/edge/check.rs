@@ -75,13 +75,6 @@ impl Edge<'_> {
         keepers.any(|it| self.stage.mesh().node(it).layer.deliveries.borrow().has_replayed(prepare.condition))
     }
 
-    /// A hop without mirrors was put back, and denied it before its hub halted it. Its sender pays nothing for it.
-    fn was_denied_unawares(&self, prepare: &Prepare) -> bool {
-        (0..self.stage.plan().nodes.len()).any(|it| {
-            self.stage.mesh().node(it).layer.deliveries.borrow().has_denied_unawares(prepare.condition)
-        })
-    }
-
     fn was_exposed(&self, prepare: &Prepare) -> bool {
         self.stage.was_exposed(&prepare.destination, prepare.condition)
     }
@@ -166,9 +159,6 @@ impl Edge<'_> {
     fn gifts(&self, bought: &Bought, payment: &Payment) -> Total {
         let (given, mut seen) = (self.given.borrow(), BTreeSet::new());
         let own = given.iter().filter(|it| it.prepare.destination == bought.details.destination);
-        let denied = own.clone().filter(|it| it.is_taken && self.was_denied_unawares(&it.prepare));
-        let denied =
-            BTreeMap::from_iter(denied.map(|it| (it.prepare.condition, Amount(it.prepare.amount).total())));
         // Its first copy may have been turned back before it came to a connector.
         let copies = own
             .filter(|it| {
@@ -180,7 +170,7 @@ impl Edge<'_> {
             self.stage.mesh().node(node).layer.deliveries.borrow().repaid(destination, method)
         });
         let amounts = copies.map(|it| Amount(it.prepare.amount).total()).chain(at_shop);
-        amounts.take(replayable(self.stage, payment) as usize).chain(denied.into_values()).sum()
+        amounts.take(replayable(self.stage, payment) as usize).sum()
     }
 
     /// What its receiver took of the packets that a hostile hop has had, beyond the one Fulfill that its sender counted.
@@ -287,10 +277,7 @@ impl Edge<'_> {
                     let is_open = leaves_open(reject.code);
                     // A hostile hop may say anything.
                     ensure!(
-                        is_open
-                            || !is_taken
-                            || self.was_exposed(prepare)
-                            || self.was_denied_unawares(prepare),
+                        is_open || !is_taken || self.was_exposed(prepare),
                         "a packet was taken, and got {reject:?}"
                     );
                     if is_taken {
@@ -409,7 +396,6 @@ impl Edge<'_> {
                     listed.amount.0 == prepare.amount
                 } else {
                     listed.amount.total() <= self.play(&prepare.destination, Amount(prepare.amount).total())
-                        || listed.amount.0 == prepare.amount && self.was_denied_unawares(prepare)
                         || listed.amount.0 == prepare.amount
                             && stranded.remove(&prepare.destination) >= Some(listed.amount.total())
                 };
