@@ -9,7 +9,7 @@ import sys
 import time
 
 from frame import run
-from operators import Network
+from operators import Network, need
 from releases import open_bureau
 from restores import back_up_once, restore_site
 
@@ -20,7 +20,7 @@ IS_FIRM = not IS_EXPIRED
 def case(net: Network, control: bool) -> tuple[bool, str]:
     a, was_paid = net.node("a", net.hub("york", "USD:2"), "100 USD"), control or not IS_NEW
     net.hubs[0].must("ledger", "deposit", a.invite, "2000", "USD")
-    a.must("budget", "set", "1000", "USD")
+    need("a budget", lambda: a.run("budget", "set", "1000", "USD").code == 0)
     bureau = open_bureau(a)
     back_up_once(a)
     quote = a.must("quote", bureau, "100", "USD", "--json", *["--firm"] * (IS_FIRM and not control)).json()

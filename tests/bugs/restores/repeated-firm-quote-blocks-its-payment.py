@@ -14,7 +14,7 @@ from restores import back_up_once, restore_site
 def case(net: Network, control: bool) -> tuple[bool, str]:
     a, b = net.line(2)
     net.main_hub.must("ledger", "deposit", a.invite, "2000", "USD")
-    a.must("budget", "set", "1000", "USD")
+    need("a budget", lambda: a.run("budget", "set", "1000", "USD").code == 0)
     a.open_account("amina", "USD")
     a.must("deposit", "100", "USD", "-a", "amina")
     quote = ("quote", b.address, "100", "USD", "--firm", "--key", "q", "-a", "amina", "--json")

@@ -17,7 +17,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     way = net.corridor("1000 USD", "1000 EUR", '{"EUR": "1"}')
     a, b = way.sender, way.receiver
     net.hubs[0].must("ledger", "deposit", a.invite, "2000", "USD")
-    a.must("budget", "set", "1000", "USD")
+    need("a budget", lambda: a.run("budget", "set", "1000", "USD").code == 0)
     a.open_account("amina", "USD")
     a.must("deposit", "300", "USD", "-a", "amina")
     a.put(f"{ACCOUNT}/fee", {"share_ppm": 15_000, "credit_to": "main"})

@@ -18,7 +18,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     way = net.corridor("1000 USD", "1000 EUR", '{"EUR": "1"}')
     a, b, is_ordinary = way.sender, way.receiver, "--ordinary" in sys.argv
     net.hubs[0].must("ledger", "deposit", a.invite, "2000", "USD")
-    a.must("budget", "set", "1000", "USD")
+    need("a budget", lambda: a.run("budget", "set", "1000", "USD").code == 0)
     back_up_once(a)
 
     def checkout():
