@@ -33,4 +33,16 @@ The same at the end of those fixes, on a host that took more time from the machi
 | The median node's memory, MiB | 45.0 | 46.5 |
 | Time that the cores waited for the host, s | 78, 40, 58 | 67, 178, 97 |
 
+Once more, on a quiet host, and also with 375 nodes at `--rate 700000` for 20 s, which is 32,984 payments a second. All was delivered, with clean audits.
+
+| | 7ee4699c | 7b7aaba6 |
+|---|---|---|
+| p50, ms | 18.2, 17.4, 14.8 | 18.2, 15.7, 17.7 |
+| p99, ms | 32.8, 33.3, 24.8 | 35.8, 31.2, 31.7 |
+| CPU for each hop, µs | 41.3, 41.5, 39.3 | 42.3, 40.6, 41.7 |
+| The median node's memory, MiB | 45.0 | 47.0 |
+| p50 at the higher rate, ms | 47.1, 41.5, 39.4 | 45.6, 40.4, 41.0 |
+| Its p99, ms | 167.9, 90.1, 80.9 | 91.1, 85.0, 78.8 |
+| Its CPU for each payment, µs | 658, 643, 633 | 674, 642, 641 |
+
 The fixes cost more [where a machine is nearly full](bugs/nearly-full-machine-refuses-payments.md#on-real-processes).

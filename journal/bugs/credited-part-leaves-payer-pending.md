@@ -6,4 +6,4 @@
 - **Fix:** It refuses only a payer that has counted nothing, or whose whole exact or atomic amount was credited. The refusal names the credit.
 - **Test:** `restores/credited-part-leaves-payer-pending`.
 - **Cost:** None.
-- **Limit:** Any other payer ends with the part that it has counted, as before, even if the credit was for more. The two are in different currencies, so the receiver cannot compare them.
+- **What followed:** [That was too narrow](credited-whole-reads-as-partial.md).

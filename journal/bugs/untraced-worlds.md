@@ -90,7 +90,7 @@ Six of the seeds from 1,000,001 failed at 7dddbd75. They are traced below.
 | 2,008,000 to 2,010,499 | f32d427f, with the node's fix and most of the changes below | 2 |
 | 2,010,000 to 2,012,499 | The same, with all of them | 1 |
 
-The goal of 20,000 clean seeds in a row was not reached. One cause was in the node: [2004580](better-rate-leaves-doubt-open.md). These were in the lab, and each seed passed with the changes. [A second reader](../changed-checks-15.md) had two of them made stricter.
+The goal of 20,000 clean seeds in a row was not reached. One cause was in the node: [2004580](better-rate-leaves-doubt-open.md). These were put down to the lab, and each seed passed with the changes. [Second readers](../changed-checks-15.md) had one of them made stricter, and one undone.
 
 | Seed | Cause | Change |
 |---|---|---|
@@ -99,7 +99,7 @@ The goal of 20,000 clean seeds in a row was not reached. One cause was in the no
 | 1002362, 1002707 | A jump of time had aged a clock's reading, and the node took 1 part in 2,000 of that age off a deadline. The witness took the shortened one for the node's own. In both the offer was within the source's | The latest expiry has that part put back |
 | 1002710 | A restarted sender gave a reimbursement the extra time. The journal keeps no destination, and the wait is at the sender's own cost | Allowed after a start. An outside packet still gets none |
 | 1000300 | The only point before the timeout came 0.7 s before a crash. A payment looks once a second, and needs a new point after a start | A point in a run's last second does not count |
-| 2001981 | A hop with every copy put back denied a packet, about 1 ms before its hub halted it. The receiver had the packet, the sender paid another, and the last node listed the first as unpaid. It had no mirrors, so nothing could show it that its disk was old, which is a stated limit. The worlds of 553038 and 770519 have no mirrors either. They have moved, and were not traced again | Only "the bundle did not arrive" is excused, from a hop without mirrors, for a packet that it had before it went back, and until its halt. The seed had moved by then, so this stricter form was not run on the history that failed |
+| 2001981 | A hop with every copy put back denied a packet, about 1 ms before its hub halted it. The receiver had the packet, the sender paid another, and the last node listed the first as unpaid. It had no mirrors, so nothing could show it that its disk was old, which is a stated limit. The worlds of 553038 and 770519 have no mirrors either. They have moved, and were not traced again | None. Two excuses were written, and readers found both weaker. The seed has moved, and passes with no fix. Whether the sender could have had a total that showed the packet was not traced |
 | 2000897 | The sender's own node refused a reimbursement at its position limit | Its operator withdraws that much, and the reimbursement must then pass |
 | 2003980 | What a short maker needed was under a cent, and was rounded down to nothing | It is rounded up |
 | 2004456, 2006233 | An overdue charged doubt was held for review with its return, as the reference says | The world demands exactly that amount in `held` |

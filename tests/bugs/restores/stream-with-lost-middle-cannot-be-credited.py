@@ -2,7 +2,7 @@
 the first 50. The payer carries on, and closes. The operator then credits the receipt's total with `--lost`, as the guide says.
 
 If it is told to, it asks the payer, and credits the rest. `--strict` demands that the first credit does.
-In the control the backup has the first packet, and the operator is quicker than the payer's close.
+In the control the backup has the first packet, and the restore comes after the last.
 """
 
 import sys
@@ -28,13 +28,13 @@ def case(net):
 
     pay(CONTROL)
     back_up_once(b)
-    pay(5 - CONTROL)
+    pay(9 if CONTROL else 5)
     (receipt,) = [it["received"] for it in b.get("/v1/accounts/shop/history")["entries"] if "received" in it]
     restore_site(b)
     b.must("token", "reset")
     need("the link", lambda: carries(a, b) and carries(b, a) and a.pay(b.address, "1").complete, 60)
-    pay(5)
     if not CONTROL:
+        pay(5)
         payer.close()
     credit = b.run("deposit", "100", "USD", "--account", "shop", "--key", "lost-1", "--lost", receipt["id"])
     if "ask that payer" in credit.last_line and not IS_STRICT:

@@ -128,8 +128,10 @@ impl Node {
         let is_whole = part.as_ref().is_some_and(|it| has_ended(it) && !it.short);
         // An outside sender's money comes under a lost id whether it is sent again or is more.
         let restored_at = Seam::last(cx).map(|it| it.at);
-        let may_be_new =
-            |it: &&Receipt| it.taken == Total::ZERO && (has_ended(it) || Some(it.at) >= restored_at);
+        let has_grown = Receipt::grown_since_restore(account, id).find(cx).is_some();
+        let may_be_new = |it: &&Receipt| {
+            it.taken == Total::ZERO && (has_grown || has_ended(it) || Some(it.at) >= restored_at)
+        };
         if let Some(it) = part.as_ref().filter(may_be_new).filter(|_| first.is_none()) {
             return Err(Refusal::Invalid(format!(
                 "the receipt {id} has {} {}, which its outside payer may have sent since the restore: ask that \

@@ -9,6 +9,7 @@ use tallow_wire::sha256;
 use super::envelope::{Earlier, Envelope, Tally, Terms, Verdict, sender_of, terms_of};
 use super::notes::Note;
 use super::receipts::{check_at_hand, fetch_receipt};
+use super::totals::less_slippage;
 use crate::address::{Address, INVITATION_MARK};
 use crate::business::{Id, Invoice};
 use crate::frame::{Bundle, Part, Rejection};
@@ -359,9 +360,9 @@ fn check_not_credited(
     let beyond = receipt.credited_beyond(cx, id);
     let (credited, was_completed) =
         (receipt.delivered + beyond, receipt.taken > Total::ZERO && !receipt.short);
-    // A payer that has counted a part keeps it, whatever these books say.
-    let knows_less = terms.offset == Total::ZERO
-        || terms.exact().or(terms.pieces.map(|it| it.total)).is_some_and(|whole| credited >= whole);
+    // A payer that has counted more than these books keeps that, and the credit may be for no more.
+    let whole = terms.exact().or(terms.pieces.map(|it| it.total)).or(receipt.intended.map(less_slippage));
+    let knows_less = terms.offset <= receipt.taken || whole.is_some_and(|whole| credited >= whole);
     if beyond == Total::ZERO || was_completed || !knows_less {
         return Ok(());
     }

@@ -13,6 +13,7 @@ use crate::address::Address;
 use crate::business::{Id, Review, ReviewState, WayBack};
 use crate::history::{Activity, OWN_ACCOUNT, Payment, PaymentState, Receipt, own_account};
 use crate::order::Mode;
+use crate::payee::Payee;
 use crate::request::{Order, Refusal, Reply, Ticket};
 use crate::store::{Memo, entry_key};
 
@@ -49,9 +50,9 @@ impl Payments {
         let (key, fixed) = (format!("refund:{id}"), refundable(account, id));
         // It is written ahead of the first try, and counts only if that was not refused.
         let (mut number, mut has_begun) = (1, false);
-        let named = [return_address.as_deref().copied(), way.to];
+        let (named, mut tried) = ([return_address.as_deref().copied(), way.to], None);
         while !has_begun && let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
-            (number, has_begun) = (number + 1, self.is_try(cx, &it.order, &key, named));
+            (number, has_begun) = (number + 1, self.is_try(cx, &it.order, &key, named, &mut tried));
         }
         let (known, review) = (fixed.find(cx).filter(|_| has_begun), Review::find(cx, account, id).ok());
         let held = review.filter(|it| it.state == ReviewState::Held).map_or(Total::ZERO, |it| it.amount);
@@ -72,26 +73,28 @@ impl Payments {
     }
 
     /// For a payment with the key of a try. One by hand counts, or that would be sent twice, if it went to an address
-    /// that is `named` or that a try has had.
+    /// that is `named` or that a try has had. Those are read once, into `tried`.
     fn is_try(
         &mut self,
         cx: &mut Context<'_>,
         order: &Order,
         series: &str,
         named: [Option<Address>; 2],
+        tried: &mut Option<Vec<Payee>>,
     ) -> bool {
         let (account, to) = (order.account, order.to.address());
         if !is_made_by_hand(cx, account, &order.key) || to.is_some() && named.contains(&to.copied()) {
             return true;
         }
-        let mut number = 1;
-        while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{series}:{number}")) {
-            if it.order.to == order.to && !is_made_by_hand(cx, account, &it.order.key) {
-                return true;
+        let read = || {
+            let (mut number, mut payees) = (1, Vec::new());
+            while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{series}:{number}")) {
+                payees.extend((!is_made_by_hand(cx, account, &it.order.key)).then_some(it.order.to));
+                number += 1;
             }
-            number += 1;
-        }
-        false
+            payees
+        };
+        tried.get_or_insert_with(read).contains(&order.to)
     }
 
     /// The payment that returns a review, from the node's own account. Once that has the money, nothing refuses it.
@@ -123,13 +126,13 @@ impl Payments {
         let (mut number, mut sent) = shortcut.find(cx).unwrap_or((1, Total::ZERO));
         let (first, mut latest, mut written_off) = (number, None, Vec::new());
         let (mut usual, mut completed) = (return_address.as_deref().copied(), None);
-        let mut may_skip = true;
+        let (mut may_skip, mut tried) = (true, None);
         while let Ok(Reply::Payment(it)) = self.find(cx, account, &format!("{key}:{number}")) {
             if is_made_by_hand(cx, account, &it.order.key) {
                 // Whether it counts depends on the request, so the shortcut never skips it.
                 may_skip = false;
                 let is_comparable = it.order.from.asset() == method.asset();
-                if !self.is_try(cx, &it.order, &key, [return_address.as_deref().copied(), to])
+                if !self.is_try(cx, &it.order, &key, [return_address.as_deref().copied(), to], &mut tried)
                     || !is_comparable && it.standing().is_void()
                 {
                     number += 1;

@@ -106,6 +106,11 @@ impl Receipt {
         Self::stand_in(account, id).find(cx).flatten().is_some()
     }
 
+    /// That an outside sender has added to it while a restore's lost receipts were being credited.
+    pub(crate) fn grown_since_restore(account: Name, id: Id) -> super::Memo<bool> {
+        super::Memo::new(entry_key("grown since restore", account, &id.to_string()))
+    }
+
     /// What the operator has credited as lost beyond all that the books have of it.
     pub(crate) fn credited_beyond(&self, cx: &mut Context<'_>, id: Id) -> Total {
         let credit = Self::stand_in(self.account, id).find(cx).flatten();

@@ -122,6 +122,12 @@ impl Payments {
             host.check_room_for_review(&to, is_doubted)?;
             self.check_ceiling(host, &to, amount)?;
             self.afford_receipt(cx, host, &passage, &to)?;
+            if receipt.delivered > Total::ZERO && self.aftermath.expects_repeats(cx.now.wall) {
+                let grown = Receipt::grown_since_restore(to.account, Id { bytes: key });
+                if grown.find(cx).is_none() {
+                    grown.write(cx, &true);
+                }
+            }
             (receipt.delivered, receipt.packets) =
                 (receipt.delivered + amount, receipt.packets.saturating_add(1));
             receipt.stream_total = (receipt.stream_total + amount).min(Total::MAX);
