@@ -1,6 +1,6 @@
 # Records at 7b7aaba6
 
-Made with harness/run.sh on the unchanged release program, with fresh seeds, up to three at a time on four cores of a shared machine. They say nothing of timing or overload.
+Made on the unchanged release program, with fresh seeds, up to three at a time on four cores of a shared machine. They say nothing of timing or overload.
 
 9 records, which are all that were run: 31,630 requests, 139 faults and 2,022,096 checks. Each flag was read by hand. No record showed money lost or doubled beyond what the guide leaves to the operator.
 

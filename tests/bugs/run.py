@@ -49,6 +49,7 @@ ALONE = {
     "scale/idle-peers-of-200-starve-core": "large",
     "peers/crashes-halve-a-lanes-room": "timed",
     "peers/false-marks-and-notices": "timed",
+    "requests/refund-after-many-payments-by-hand-freezes-node": "timed",
 }
 # Each keeps a core busy for minutes, and times nothing real.
 SIMULATED = {

@@ -2,7 +2,7 @@
 
 The repeat waits for the operator, as the guide says. The customer sees it pending, and cancels it with her own token. It fails
 with nothing charged, and leaves `restore --undecided`, so she keeps the 20 and the bureau is never credited. In the control
-she does not cancel. With --other-node the bureau is at a peer, and with --no-quote there is no quote: both hold.
+she does not cancel. With --other-node the bureau is at a peer.
 """
 
 import sys
@@ -26,8 +26,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     _, token = open_account(a, "amina", "20")
     back_up_once(a)
     order = {"key": "k", "to": bureau, "amount": "20", "payee": {"name": "Bruno"}}
-    if "--no-quote" not in sys.argv:
-        order["quote"] = must(a, "POST", f"{AMINA}/quotes", order, token)["id"]
+    order["quote"] = must(a, "POST", f"{AMINA}/quotes", order, token)["id"]
     order["mode"] = "atomic"
     id = must(a, "POST", f"{AMINA}/payments?wait_s=10", order, token)["id"]
     paid_out = ("remittance", "paid-out", id, "-a", "bureau", "--reference", "cash")

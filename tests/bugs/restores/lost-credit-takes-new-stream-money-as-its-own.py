@@ -19,7 +19,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     allow_loopback_pointers(a)
     net.main_hub.must("ledger", "deposit", b.invite, "500", "USD")
     open_account(b, "shop", interledger={"spsp": True})
-    is_screened = "--plain" not in sys.argv
+    is_plain = "--plain" in sys.argv
+    is_screened = not is_plain
     if is_screened:
         b.must("account", "screen", "shop")
     payer = Sender(a, "wallet", f"{api_url(b)}/pay/shop", 1)
