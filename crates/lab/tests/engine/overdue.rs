@@ -246,6 +246,22 @@ fn no_number_of_silent_next_hops_shuts_an_honest_peer_out() {
 }
 
 #[test]
+fn overdue_flights_stay_within_the_bound_while_the_hub_cannot_lower_the_hold() {
+    let never_answers = || Tamper(|frame| !matches!(frame, Frame::Fulfill(..) | Frame::Reject(..)));
+    let layout = Layout::new(&[(0, 1), (1, 2), (1, 3), (1, 4)]);
+    let mut rig = (2..5).fold(layout, |layout, hop| layout.layer(hop, never_answers)).start(6);
+    rig.kill(Process::Hub(0), Disk::Kept);
+    for hop in 2..5 {
+        (0..8).for_each(|_| _ = send(&mut rig, 0, hop, units(50)));
+        rig.run(SECOND * 120);
+    }
+    let lane = rig.lane(1, 0);
+    let overdue: Total = lane.charges.iter().map(|charge| charge.in_doubt).sum();
+    assert_eq!(lane.exposure, Rig::HOLD);
+    assert!(overdue >= Total::whole(400) && lane.exposure + overdue <= lane.bound, "{overdue}");
+}
+
+#[test]
 fn a_crash_leaves_a_lane_all_its_room() {
     let mut rig = Rig::line(3).start(7);
     for _ in 0..4 {
