@@ -5,9 +5,16 @@
 - **Found by:** Independent testing of the bound, prices and routes.
 - **Shows as:** Long 1,799.82 USD on a limit of 1,000.
 - **Cause:** A withdrawal opens the limit once the hub has paid it.
-- **Why it is not fixed:** [Nothing shows that a transfer will stay](late-return-passes-position-limit.md). Only an operator's confirmation of each would do, and until it came, a maker that rebalances as the manual says would stop buying.
-- **Other ways, tried on paper:** The hub could say when the payee has read the transfer. That would pass this script, but a payee sends money back later too, as after a review, and a hub's operator can fail a withdrawal.
-  A member that runs no node never reads, so the limit would stay shut. `bounced-withdrawal-reopens-position-limit` demands that a real withdrawal opens it with no operator.
-- **Why not count what may come back:** That is every withdrawal, for ever. A hub takes a refund of any line at any time, and its operator can fail even a confirmed withdrawal with `--came-back`. No withdrawal would then free the limit.
-  Waiting for a payee's node to read the transfer would narrow the case. It needs a new request at the hub, and is not built.
+- **Why no fix exists:** Take two runs. In both the maker buys 900, withdraws 900 to a member that is paused, and is asked to buy 900 more. In one the memo names an account of the payee's, and in the other it does not.
+  Only the payee knows its accounts, so the maker and the hub cannot tell the runs apart. In the first the money stays away, and the maker must buy: the manual says that a withdrawal frees the limit, and
+  `settlement/late-return-passes-position-limit --control` is that run. In the second it must refuse, since [it cannot turn the return away](late-return-passes-position-limit.md).
+- **Built, and dropped:** Each held the strict script, at 899.91.
+
+  | Attempt | What it broke |
+  |---|---|
+  | A withdrawal to another member frees nothing by itself | After a real withdrawal of 900, a swap of 900 was still refused 20 s later, in `settlement/bounced-withdrawal-reopens-position-limit`. The control above could not make its second swap |
+  | A return counts as capital, and restores no position | The maker held 1,799.82 from swaps, showed 899.91, and went on buying. That script and `settlement/late-return-passes-position-limit` failed |
+
+- **Not built:** Freeing the limit once the payee has read the transfer. It needs a new request at the hub, fails the same control, and keeps the limit shut for a member that runs no node.
+  The two runs then only part later: a hub takes a refund of any line at any time, and its operator can fail even a confirmed withdrawal with `--came-back`.
 - **Test:** `flights/returned-withdrawal-passes-position-limit`, which is expected to fail.
