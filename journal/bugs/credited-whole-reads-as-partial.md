@@ -1,12 +1,11 @@
-# A payment that was credited whole reads as partial
-
-**Open** if the payee's backup has nothing of it.
+# A payment that was credited whole read as partial
 
 - **Found by:** Independent testing of [the fix for a credited part](credited-part-leaves-payer-pending.md), which brought back this older fault.
-- **Shows as:** Both nodes are restored with 30 of a payment of 100 that had completed. The payee credits 100. The payer's repeat ends `partial`, and advises paying the rest.
-- **Cause:** The receiver gave its books' total to any payer that had counted a part.
-- **Fix:** It also withholds that from a payer that has counted no more than those books, or if the credit is about all that the receipt was to bring.
-- **Why the rest is open:** With no receipt, the receiver has no rate by which to compare the credit with what the payer has counted.
-- **Tried:** To withhold it from every payer. That passes this script, and [left a payer pending](credited-part-leaves-payer-pending.md) that had counted all that arrived. A fix needs the tally to carry the credit, so that the payer can compare. That is a new frame, and was not built.
-- **Test:** `restores/credited-whole-reads-as-partial`. Its `--unseen` form is expected to fail.
-- **Cost:** A payment that was credited to within 1% of its whole waits for its payer's operator.
+- **Showed as:** Both nodes were restored with 30 of a payment of 100 that had completed. The payee credited 100. The payer's repeat ended `partial`, and advised paying the rest.
+- **Cause:** The receiver gave its books' total to any payer that had counted a part. It could not compare that part, which is in the payer's currency, with the credit.
+- **Fix:** A closing says what its payer has counted as delivered. The receiver gives its last word only if that covers the credit. Otherwise the payment waits for its payer's operator, and names the credit.
+- **Tried:** To withhold the last word from every payer [left one pending](credited-part-leaves-payer-pending.md) that had counted all that arrived. To compare the credit with what the receipt was to bring failed when the backup had no receipt.
+- **Not chosen:** To put the credit in the tally, and let the payer compare. A payer on 7ee4699c would pass it over, and end `partial`.
+- **Test:** `restores/credited-whole-reads-as-partial`, and `restores/credited-part-leaves-payer-pending` for the other side. Their `--released` forms have a payer on 7ee4699c.
+- **Cost:** A new STREAM frame, `0x80`, in the closing of a payment that has delivered a part. 7ee4699c ignores it.
+- **Limit:** A payer on 7ee4699c sends no count, so the receiver goes by its minimum for what it has sent, and allows for the default slippage of 1%. With a lower minimum it waits for its operator though it has counted all. With a higher one, a credit of up to 1% more than it has counted is not seen.

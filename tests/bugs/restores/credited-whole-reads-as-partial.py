@@ -1,7 +1,8 @@
 """One site has a payer's node and a payee's. Their backups have 30 of a payment of 100 in pieces. It completes, and the site is lost.
 
 The payee's operator credits the total with `--lost`, as the guide says. The payer must not be told that only 30 arrived.
-With --unseen the payee's backup is from before the payment. In the control the payee's node is not lost.
+With --unseen the payee's backup is from before the payment, and with --released the payer also runs 7ee4699c.
+In the control the payee's node is not lost.
 """
 
 import sys
@@ -11,16 +12,19 @@ from decimal import Decimal
 from firm import must, open_account
 from frame import run
 from operators import Network, carries, need, within
+from releases import on_released
 from restores import back_up_once, restore_site
 
 PAYMENTS = "/v1/accounts/main/payments"
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    a, b = net.line(2, hold="50 USD")
+    is_released = "--released" in sys.argv
+    with on_released(net, not is_released):
+        a, b = net.line(2, hold="50 USD")
     net.main_hub.must("ledger", "deposit", b.invite, "500", "USD")
     shop, _ = open_account(b, "shop", ceiling="30")
-    is_unseen = "--unseen" in sys.argv and not control
+    is_unseen = ("--unseen" in sys.argv or is_released) and not control
     if is_unseen:
         back_up_once(b)
     order = {"key": "k", "to": shop, "amount": "100", "mode": "auto", "timeout_s": 60}
@@ -43,8 +47,9 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         b.must("token", "reset")
         lift()
         b.must("deposit", "100", "USD", "--account", "shop", "--key", "lost-1", "--lost", id)
-    restore_site(a)
-    a.must("token", "reset")
+    with on_released(net, not is_released):
+        restore_site(a)
+        a.must("token", "reset")
     need("the link", lambda: carries(a, b) and carries(b, a), 60)
     a.api("POST", f"{PAYMENTS}?wait_s=3", order)
     for node in lost:

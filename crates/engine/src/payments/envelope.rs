@@ -33,6 +33,7 @@ const MARK_FRAME: u8 = 0x7c;
 const TRY_FRAME: u8 = 0x7d;
 const EARLIER_FRAME: u8 = 0x7e;
 const VOUCHER_FRAME: u8 = 0x7f;
+const COUNTED_FRAME: u8 = 0x80;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +76,9 @@ pub(super) struct Terms {
     pub in_series: Option<Try>,
     #[serde(skip)]
     pub mark: Option<Mark>,
+    /// What the sender has counted as delivered, if anything. Only a closing has this frame, and none of 7ee4699c.
+    #[serde(skip)]
+    pub counted: Option<Total>,
 }
 
 /// Makes a payment one of a series of tries.
@@ -216,6 +220,7 @@ impl Envelope {
             .chain(terms.and_then(|terms| terms.voucher.as_ref()).map(|it| frame(VOUCHER_FRAME, it)))
             .chain(terms.and_then(|terms| terms.in_series).map(|it| frame(TRY_FRAME, &it)))
             .chain(terms.and_then(|terms| terms.mark).map(|it| frame(MARK_FRAME, &it)))
+            .chain(terms.and_then(|terms| terms.counted).map(|it| frame(COUNTED_FRAME, &it)))
             .collect();
         self.seal(&[], &Packet { kind: Kind::Prepare, sequence, amount: least.0, frames })
     }
@@ -316,6 +321,7 @@ pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
         voucher: contents(packet, VOUCHER_FRAME),
         in_series: contents(packet, TRY_FRAME),
         mark: contents(packet, MARK_FRAME),
+        counted: contents(packet, COUNTED_FRAME),
         ..contents(packet, TALLOW_FRAME)?
     })
 }

@@ -311,6 +311,8 @@ impl Progress {
             origin,
             in_series,
             mark,
+            counted: Some(self.payment.delivered)
+                .filter(|it| attempt.value == Amount::ZERO && *it > Total::ZERO),
             pieces: self.is_gathered().then(|| Pieces {
                 total: self.payment.minimum.unwrap_or_default(),
                 timeout_s: order.timeout_s,

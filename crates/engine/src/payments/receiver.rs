@@ -361,9 +361,15 @@ fn check_not_credited(
     let (credited, was_completed) =
         (receipt.delivered + beyond, receipt.taken > Total::ZERO && !receipt.short);
     // A payer that has counted more than these books keeps that, and the credit may be for no more.
-    let whole = terms.exact().or(terms.pieces.map(|it| it.total)).or(receipt.intended.map(less_slippage));
-    let knows_less = terms.offset <= receipt.taken || whole.is_some_and(|whole| credited >= whole);
-    if beyond == Total::ZERO || was_completed || !knows_less {
+    let has_counted_all = match terms.counted {
+        Some(counted) => counted >= credited,
+        None if terms.offset <= receipt.taken => false,
+        // Unless this is the last word, its closing follows.
+        None if terms.value > Amount::ZERO => !receipt.closed,
+        // A closing of 7ee4699c says only the least that it has counted.
+        None => terms.least >= less_slippage(credited),
+    };
+    if beyond == Total::ZERO || was_completed || has_counted_all {
         return Ok(());
     }
     let cause = format!(
