@@ -3,6 +3,7 @@ then its site is lost. Its operator credits the receipt with `--lost`. The payer
 
 In the control the payment goes to the shop's Tallow address. With `--late` its time has run out before the line is back.
 Its operator charges a payment whose receiver says that it has credited it.
+With `--payer-first` the credit is asked for only once the payment has ended.
 """
 
 import sys
@@ -49,7 +50,10 @@ def case(net):
     (lost,) = [it["received"] for it in b.get("/v1/accounts/shop/history")["entries"] if "received" in it]
     restore_site(b)
     b.must("token", "reset")
-    b.must("deposit", lost["delivered"], "USD", "--account", "shop", "--key", "lost-1", "--lost", lost["id"])
+    credit = ("deposit", lost["delivered"], "USD", "--account", "shop", "--key", "lost-1", "--lost", lost["id"])
+    is_payer_first = "--payer-first" in sys.argv
+    if not is_payer_first:
+        b.must(*credit)
     time.sleep(3)
     line.state = "sound"
 
@@ -59,6 +63,8 @@ def case(net):
         return a.get(f"{PAYMENTS}/k")["state"] not in ("pending", "abandoned")
 
     within(100, has_ended)
+    if is_payer_first:
+        b.run(*credit)
     paid = a.get(f"{PAYMENTS}/k")
     return (
         b.balance("shop") == float(paid["sent"]),
