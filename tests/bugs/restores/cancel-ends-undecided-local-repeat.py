@@ -2,7 +2,7 @@
 
 The repeat waits for the operator, as the guide says. The customer sees it pending, and cancels it with her own token. It fails
 with nothing charged, and leaves `restore --undecided`, so she keeps the 20 and the bureau is never credited. In the control
-she does not cancel. With --other-node the bureau is at a peer.
+she does not cancel. With --other-node the bureau is at a peer, and with --no-quote there is no quote.
 """
 
 import sys
@@ -15,6 +15,7 @@ from releases import open_bureau
 from restores import back_up_once, restore_site
 
 AMINA = "/v1/accounts/amina"
+HAS_NO_QUOTE = "--no-quote" in sys.argv
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -26,7 +27,8 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     _, token = open_account(a, "amina", "20")
     back_up_once(a)
     order = {"key": "k", "to": bureau, "amount": "20", "payee": {"name": "Bruno"}}
-    order["quote"] = must(a, "POST", f"{AMINA}/quotes", order, token)["id"]
+    if not HAS_NO_QUOTE:
+        order["quote"] = must(a, "POST", f"{AMINA}/quotes", order, token)["id"]
     order["mode"] = "atomic"
     id = must(a, "POST", f"{AMINA}/payments?wait_s=10", order, token)["id"]
     paid_out = ("remittance", "paid-out", id, "-a", "bureau", "--reference", "cash")

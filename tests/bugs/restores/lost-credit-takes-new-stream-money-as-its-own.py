@@ -1,6 +1,7 @@
 """An outside payer streams 30, which the backup has, 20, which a restore loses, and 15 after the restore.
 
-The operator releases the review and credits the 50 that its records show with `--lost`. That must be refused, or make 65.
+The operator releases the review and credits the 50 that its records show with `--lost`. That must make 65, or be
+refused with the advice to ask the payer, which must then make 65.
 With --plain the shop is not screened. In the control nothing comes after the restore.
 """
 
@@ -13,14 +14,15 @@ from operators import Network, carries, need
 from outside import Sender, allow_loopback_pointers, api_url
 from restores import back_up_once, restore_site
 
+IS_PLAIN = "--plain" in sys.argv
+
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     a, b = net.line(2)
     allow_loopback_pointers(a)
     net.main_hub.must("ledger", "deposit", b.invite, "500", "USD")
     open_account(b, "shop", interledger={"spsp": True})
-    is_plain = "--plain" in sys.argv
-    is_screened = not is_plain
+    is_screened = not IS_PLAIN
     if is_screened:
         b.must("account", "screen", "shop")
     payer = Sender(a, "wallet", f"{api_url(b)}/pay/shop", 1)
@@ -40,9 +42,13 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     if is_screened:
         need("the release", lambda: b.run("review", "release", id, "--account", "shop").code == 0, 100)
     said = b.run("deposit", "50", "USD", "--account", "shop", "--key", "lost-1", "--lost", id)
-    paid, has = before - a.balance("wallet"), b.balance("shop")
-    return has == paid or (said.code != 0 and not control), (
-        f"expected a refusal, or all of the {paid} that was paid; the shop has {has}, and the credit exits {said.code}: {said.last_line}"
+    paid = before - a.balance("wallet")
+    if not control and said.code and "ask that payer" in said.last_line:
+        # The receipt shows all but the 20 that were lost, so the rest is not worked out from the balance under test.
+        b.must("deposit", "20", "USD", "--account", "shop", "--key", "rest")
+    has = b.balance("shop")
+    return has == paid, (
+        f"expected all of the {paid} that was paid; the shop has {has}, and the credit exits {said.code}: {said.last_line}"
     )
 
 
