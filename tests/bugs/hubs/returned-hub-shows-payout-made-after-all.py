@@ -7,6 +7,7 @@ import signal
 
 from frame import run
 from operators import Network, need, within
+from unheard_payout import pay_unheard
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -16,14 +17,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     york.must("ledger", "deposit", a.invite, "500", "USD")
     york.must("ledger", "deposit", a.invite, "100", "USD", "--customer", "main")
     need("the deposit", lambda: a.balance(asset="USD@york") == 100 and a.get("/v1/books")[1]["reconciled"])
-    york.process.send_signal(signal.SIGSTOP)
-    order = {"key": "rent", "method": "USD@york", "amount": "100", "to": b.key, "memo": "main"}
-    a.api("POST", "/v1/accounts/main/payouts", order)
-    # Its answer comes from a later round than the one that wrote the order to the hub.
-    need("the debit", lambda: a.balance(asset="USD@york") == 0)
-    a.process.send_signal(signal.SIGSTOP)
-    york.process.send_signal(signal.SIGCONT)
-    need("the payout", lambda: b.balance() == 101)
+    pay_unheard(york, a, b)
     a.stop()
     york.stop(signal.SIGTERM)
     a.start()

@@ -4,12 +4,12 @@ The hub is lost with its answer. With --control the node does not retire it, and
 Only the operator can know that it did not pay the payee itself, so it returns the payout's review.
 """
 
-import signal
 import time
 
 from frame import run
-from operators import Network, SetupError, need, within
+from operators import Network, need
 from restores import back_up_once, decide, listed, restore_site
+from unheard_payout import pay_unheard
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -20,21 +20,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     york.must("ledger", "deposit", a.invite, "1000", "USD", "--customer", "main")
     need("the deposit", lambda: a.balance(asset="USD@york") == 1000)
     back_up_once(york)
-    # The node has one batch under way at a time, and that may be an empty one. So it can take several tries.
-    for key in "abcdefghij":
-        york.process.send_signal(signal.SIGSTOP)
-        order = {"key": key, "method": "USD@york", "amount": "100", "to": b.key, "memo": "main"}
-        a.api("POST", "/v1/accounts/main/payouts", order)
-        time.sleep(1)
-        a.process.send_signal(signal.SIGSTOP)
-        before = b.balance()
-        york.process.send_signal(signal.SIGCONT)
-        if within(3, lambda before=before: b.balance() > before):
-            break
-        a.process.send_signal(signal.SIGCONT)
-        need("the payee's credit", lambda before=before: b.balance() > before)
-    else:
-        raise SetupError("no answer was lost")
+    key = pay_unheard(york, a, b)
     a.stop()
     york.stop()
     a.start()

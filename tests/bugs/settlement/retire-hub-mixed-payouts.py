@@ -5,11 +5,9 @@ hub. The operator knows both facts. Two such networks try the two answers that t
 is lost before either is paid, and the answer is `returned`.
 """
 
-import signal
-import time
-
 from firm import CONTROL, must, run
 from operators import need
+from unheard_payout import pause, pay_unheard
 
 
 def retire(net, answer):
@@ -23,21 +21,20 @@ def retire(net, answer):
         york.must("ledger", "deposit", a.invite, str(amount), "USD", "--customer", name)
 
     def pay_out(name):
-        order = {"key": "home", "method": method, "amount": str(sums[name]), "to": b.key, "memo": name}
+        order = {"key": key, "method": method, "amount": str(sums[name]), "to": b.key, "memo": name}
         return must(a, "POST", f"/v1/accounts/{name}/payouts", order)["state"]
 
-    york.process.send_signal(signal.SIGSTOP)
-    pay_out("amina")
-    time.sleep(0.3)
-    a.process.send_signal(signal.SIGSTOP)
-    if not CONTROL:
-        york.process.send_signal(signal.SIGCONT)
-        need("the hub to pay amina", lambda: b.balance("amina") == 100)
+    need("the deposits", lambda: all(a.balance(name, method) == amount for name, amount in sums.items()))
+    # Both use one key, so that only the account tells them apart.
+    key = "home" if CONTROL else pay_unheard(york, a, b, "amina")
+    if CONTROL:
+        pause(york)
+        pay_out("amina")
     a.stop()
     york.stop()
     a.start()
     pay_out("juma")
-    a.must("retire-hub", york.name, "--payouts", answer, *([] if CONTROL else ["--paid", "amina/home"]))
+    a.must("retire-hub", york.name, "--payouts", answer, *([] if CONTROL else ["--paid", f"amina/{key}"]))
     has = {name: int(a.balance(name) + b.balance(name)) for name in sums}
     return has == sums, f"`{answer}` leaves them with {has}"
 
