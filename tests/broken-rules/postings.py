@@ -60,15 +60,17 @@ def spoilt(chosen: str, *command: str) -> str:
     return done.stdout + done.stderr
 
 
-def logs_of_script(chosen: str, script: str) -> str:
+def logs_of_script(chosen: str, script: str) -> tuple[str, str]:
+    """What its processes logged, and what it said itself."""
     with tempfile.TemporaryDirectory() as folder:
         # A script gives its processes an environment of their own.
         program, bugs = Path(folder, "tallow"), ROOT / "tests/bugs"
         program.write_text(f'#!/bin/sh\nTALLOW_BREAK_POSTING="{chosen}" exec "{TALLOW}" "$@"\n')
         program.chmod(0o700)
         own = {"TALLOW_BIN": str(program), "TMPDIR": folder, "KEEP_FOLDERS": "1", "PYTHONPATH": str(bugs / "support")}
-        subprocess.run([sys.executable, "-B", bugs / script], env=os.environ | own, capture_output=True, check=False)
-        return "".join(log.read_text() for log in Path(folder).rglob("*log") if log.is_file())
+        command = [sys.executable, "-B", str(bugs / script)]
+        said = subprocess.run(command, env=os.environ | own, capture_output=True, text=True, check=False).stdout
+        return "".join(log.read_text() for log in Path(folder).rglob("*log") if log.is_file()), said.strip()
 
 
 def main() -> int:
@@ -83,8 +85,10 @@ def main() -> int:
     def verdict(trial: tuple[str, str]) -> str:
         name, fault = trial
         if script := IN_SCRIPTS.get(name):
-            found = ASSERTION.search(logs_of_script(f"{fault} {places[name]}", script))
-            return f"caught the {fault} of {name}: {script}, {found[0]}" if found else f"MISSED the {fault} of {name}"
+            logs, said = logs_of_script(f"{fault} {places[name]}", script)
+            if found := ASSERTION.search(logs):
+                return f"caught the {fault} of {name}: {script}, {found[0]}"
+            return f"MISSED the {fault} of {name}: {script} said {said!r}"
         runs = [(TALLOW, "sim", "--seed", seed) for seed in sorted(seeds[places[name]], key=int)[:TRIES]]
         for command in [(*ENGINE_TESTS, BEYOND_THE_WORLD[name])] if name in BEYOND_THE_WORLD else runs:
             if found := ASSERTION.search(spoilt(f"{fault} {places[name]}", *command)):
