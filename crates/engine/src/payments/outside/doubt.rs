@@ -44,6 +44,8 @@ const MAX_REIMBURSEMENT_TRIES: u32 = 12;
 const UNTOLD: u64 = 0;
 
 const CARRIER_UNPAID: &str = "a packet has arrived, and the connector that carried it cannot be paid yet: a charge lets it be paid less";
+/// It stays as the cause once the payment has ended, so it must be true then too.
+const CHARGE_HELD_UP: &str = "the operator has charged a packet in doubt, and the charge had to wait for a way to pay the connector that carried it";
 const RECEIVER_SILENT: &str = "the receiver has not said whether it arrived";
 const NEXT_HOP_SILENT: &str =
     "the answer to a packet was lost, and the next hop has not said whether it arrived";
@@ -197,6 +199,16 @@ impl Sending {
         }
     }
 
+    /// An earlier report may have said that the receiver was silent. Returns whether the words have changed.
+    fn restate_doubt(&mut self, cause: &str) -> bool {
+        let is_outdated = self.outside().has_reported_doubt
+            && self.progress.payment.failure.as_ref().is_none_or(|it| it.message != cause);
+        if is_outdated {
+            self.progress.payment.failure = Some(doubt_for(cause));
+        }
+        is_outdated
+    }
+
     fn overdue_at(&self) -> Time {
         self.give_up_at.max(self.taken_at + MIN_INQUIRY)
     }
@@ -295,7 +307,13 @@ impl Payments {
                 self.settle_arrival(cx, host, sending, arrived);
                 return self.review_outside(cx, host, key, sending);
             }
-            Stage::Reimbursing(_) if is_stuck => self.report_doubt(cx, host, key, sending, CARRIER_UNPAID),
+            Stage::Reimbursing(arrived) if is_stuck => {
+                let cause = if arrived == UNTOLD { CHARGE_HELD_UP } else { CARRIER_UNPAID };
+                self.report_doubt(cx, host, key, sending, cause);
+                if sending.restate_doubt(cause) {
+                    sending.record(cx);
+                }
+            }
             Stage::Reimbursing(_) => {}
             Stage::Forgotten | Stage::Undecided => return false,
             Stage::Checking | Stage::Asking | Stage::AskingByName | Stage::Unanswerable => {
@@ -376,10 +394,7 @@ impl Payments {
                 let cause = outside.cause(&format!("{}: ask the receiver", outside.describe_total(reply)));
                 outside.stage = Stage::Unanswerable;
                 self.report_doubt(cx, host, sending.key, sending, &cause);
-                // An earlier report said that the receiver was silent.
-                if sending.outside().has_reported_doubt {
-                    sending.progress.payment.failure = Some(doubt_for(&cause));
-                }
+                sending.restate_doubt(&cause);
                 sending.record(cx);
             }
         }

@@ -90,6 +90,40 @@ fn a_packet_that_arrived_counts_as_delivered_though_its_reimbursement_is_written
 }
 
 #[test]
+fn a_reported_doubt_says_so_once_only_its_reimbursement_keeps_it_open() {
+    for (counting, says) in [(Counting::Remembers, "a packet has arrived"), (Counting::Never, "has charged")]
+    {
+        let refuser = || Refuser(|_| Some(Code::T04_INSUFFICIENT_LIQUIDITY));
+        let mut world = World::on(Rig::line(3).bare_layer(1, refuser), 2, counting);
+        let cause = |world: &mut World| {
+            let request = Request::Payment { account: customer(), key: "key".into() };
+            let Ok(Reply::Payment(payment)) = world.rig.ask(0, request) else { panic!("no payment") };
+            assert_eq!((payment.state, payment.in_doubt), (PaymentState::Abandoned, units(50).total()));
+            payment.failure.unwrap().message
+        };
+        world.pay("key");
+        let (_, prepare) = world.hold_money();
+        world.receive(&prepare).unwrap();
+        world.rig.kill(Process::Node(2), Disk::Kept);
+        world.rig.run(SECOND * 70);
+        assert!(cause(&mut world).contains("the receiver has not said"), "{counting:?}");
+
+        world.rig.heal(Process::Node(2));
+        if counting == Counting::Never {
+            world
+                .rig
+                .send(0, Request::Abandon { account: customer(), key: "key".into(), doubt: Doubt::Charge });
+        }
+        let until = world.rig.mesh.now() + SECOND * 90;
+        world.carry(|world, delivery| (delivery.is_none() && world.rig.mesh.now() > until).then_some(()));
+        let told = cause(&mut world);
+        assert!(told.contains(says) && told.contains("the connector that carried it"), "{told}");
+        world.restart(SENDER);
+        assert_eq!(cause(&mut world), told);
+    }
+}
+
+#[test]
 fn what_earlier_pieces_lacked_is_not_asked_of_the_last() {
     let mut world = World::new(2, Counting::Remembers);
     world.set_fee(1, 40_000);
