@@ -7,20 +7,17 @@ before the charge: both hold.
 
 import sys
 
-from firm import must, open_account
+from at_home import restore_beside, shop_in_dollars
+from firm import must
 from frame import run
-from operators import Network, carries, need, within
-from restores import back_up_once, restore_site
+from operators import Network, need, within
+from restores import back_up_once
 
 AMINA = "/v1/accounts/amina"
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    a, b = net.line(2)
-    shop, _ = open_account(a, "shop")
-    net.main_hub.must("ledger", "deposit", a.invite, "2000", "USD")
-    need("a budget", lambda: a.run("budget", "set", "1000", "USD").code == 0)
-    open_account(a, "amina", "20")
+    a, b, shop = shop_in_dollars(net, "20")
     back_up_once(a)
     order = {"key": "k", "to": shop, "amount": "20"}
     if "--no-quote" not in sys.argv:
@@ -34,9 +31,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
 
     need("the payment", lambda: requests() == "complete", 0)
     had = a.balance("shop")
-    restore_site(a)
-    a.must("token", "reset")
-    need("the link", lambda: carries(a, b), 60)
+    restore_beside(a, b)
     repeat = requests()
     a.must("restore", "--finish")
     listed, said = a.must("restore", "--undecided", "--json").json(), None

@@ -3,25 +3,20 @@ under two keys. The second must be refused, or fail by its timeout of 2 s. It st
 operator decides on it. In the control the node was never restored.
 """
 
-from firm import call, must, open_account
+from at_home import restore_beside, shop_in_dollars
+from firm import call, must
 from frame import run
-from operators import Network, carries, need
-from restores import back_up_once, restore_site
+from operators import Network, need
+from restores import back_up_once
 
 AMINA = "/v1/accounts/amina"
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    a, b = net.line(2)
-    shop, _ = open_account(a, "shop")
-    net.main_hub.must("ledger", "deposit", a.invite, "2000", "USD")
-    need("a budget", lambda: a.run("budget", "set", "1000", "USD").code == 0)
-    open_account(a, "amina", "40")
+    a, b, shop = shop_in_dollars(net, "40")
     back_up_once(a)
     if not control:
-        restore_site(a)
-        a.must("token", "reset")
-        need("the link", lambda: carries(a, b), 60)
+        restore_beside(a, b)
         a.must("restore", "--finish")
         a.run("restore", "--all-repeated")
     order = {"key": "k", "to": shop, "amount": "20"}

@@ -420,7 +420,7 @@ impl Node {
             Request::Undecided { after } => Ok(Some(self.payments.list_undecided(after))),
             Request::AllRepeated => self.payments.aftermath.take_all_as_repeated(cx).map(done),
             Request::Decide { id, ruling } => {
-                self.with_payments(|payments, host| payments.decide(cx, host, id, ruling)).map(Some)
+                self.with_payments(|payments, host| payments.decide(cx, host, ticket, id, ruling))
             }
             Request::Credit { account, key, method, amount } => {
                 self.credit(cx, account, key, method, amount).map(Some)

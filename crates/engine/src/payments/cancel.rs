@@ -37,9 +37,9 @@ impl Payments {
         let is_in_pieces = payment.order.mode == Mode::Atomic && payment.state != PaymentState::Complete;
         let entry = payment.order.entry_key();
         // Without a quote its repeat would have been made at once, and this could have come too late.
-        if payment.order.quote.is_some()
-            && self.sending.get(&entry).is_some_and(|it| it.progress.is_undecided_at_home())
-        {
+        if self.sending.get(&entry).is_some_and(|it| {
+            it.progress.is_made_again() || payment.order.quote.is_some() && it.progress.is_undecided_at_home()
+        }) {
             return Err(Refusal::Busy(
                 "it may have been paid before the restore: ask again once the operator has decided it",
             ));
@@ -132,7 +132,7 @@ impl Payments {
         let Some(&place) = next.filter(|place| place.0 == account) else { return false };
         self.stopping.insert(account, (place, cause));
         let sending = self.sending.get_mut(&place.2).expect("it is listed");
-        if !sending.is_closing(cx.now.time) {
+        if !sending.is_closing(cx.now.time) && !sending.progress.is_made_again() {
             sending.set_back(cx.now.time, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
             sending.progress.is_stopped = true;
             sending.record(cx);

@@ -1,22 +1,27 @@
 //! Payments to this node that the lost books may have made, or ended otherwise.
 //!
 //! Their receipts were lost with them, so nobody can be asked. Each is stopped, and goes on only by the operator's word.
+//! Once the operator has said that it was paid, it is made again or stays listed, and never fails.
+
+use std::fmt::Display;
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
-use tallow_money::{Amount, Total};
-use tallow_wire::NodeId;
+use tallow_money::{Amount, Method, Name, Signed, Total};
+use tallow_wire::{NodeId, Time};
 
 use super::aftermath::Aftermath;
 use super::host::Host;
+use super::orders::CHARGE_WAIT;
+use super::plan::{Plan, Stuck};
 use super::receipts::check_at_hand;
 use super::sending::Sending;
 use super::{Payments, Progress};
 use crate::failure::{INHERITED, UNFOUND};
 use crate::frame::Rejection;
-use crate::history::{OWN_ACCOUNT, Receipt};
-use crate::order::{Order, Purpose};
-use crate::request::{Paid, PendingCursor, Refusal, Ruling};
+use crate::history::{OWN_ACCOUNT, Payment, Receipt};
+use crate::order::{Minimum, Order, Purpose};
+use crate::request::{Paid, PendingCursor, Refusal, Ruling, Ticket};
 use crate::store::{Needs, Repeat};
 use crate::switch::Outcome;
 
@@ -42,6 +47,15 @@ impl Payments {
     pub(super) fn hold_if_at_home(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
         if sending.progress.payment.order.to.address().is_some_and(|to| to.node == self.secrets.home) {
             self.undecided.insert(sending.leave_to_operator(cx));
+        }
+    }
+
+    /// For a new payment that is sent. The lost books may have made a swap at a price that is gone.
+    pub(super) fn doubt_if_swap(&self, progress: &mut Progress, purpose: Purpose) {
+        let is_plain = progress.repeat == Repeat::No && !progress.payment.order.may_be_try(purpose);
+        let is_at_home = progress.is_swap() && progress.exit().0 == self.secrets.home;
+        if self.aftermath.was_asked_before_finish() && is_plain && is_at_home {
+            progress.repeat = Repeat::Tried;
         }
     }
 
@@ -76,8 +90,7 @@ impl Payments {
             return outcome;
         }
         let Order { account, from, .. } = progress.payment.order;
-        host.underwrite(cx, (account, from), -value.total());
-        host.parts.accounts.under_way_mut(account, from).unbooked -= value.total();
+        host.take_over_charge(cx, (account, from), value.total());
         Outcome::Rejected(Rejection::new(Code::F00_BAD_REQUEST, INHERITED))
     }
 
@@ -98,21 +111,28 @@ impl Payments {
         }
     }
 
-    /// One that was repeated, and had been paid, is made again. Any other fails, as it would have at another node.
+    /// One that had been paid is made again, and `ticket` hears how that went. Any other fails, as it would have at
+    /// another node.
     pub(super) fn decide_at_home(
         &mut self,
         cx: &mut Context<'_>,
-        key: EntryKey,
+        (key, ticket): (EntryKey, Ticket),
         ruling: Ruling,
     ) -> Result<(), Refusal> {
         let sending = self.sending.get_mut(&key).expect("it is undecided");
         match ruling {
             Ruling::Send => sending.progress.repeat = Repeat::Maybe,
             Ruling::Charge(paid) => {
-                sending.progress.check_no_figures(paid)?;
-                (sending.progress.repeat, sending.progress.is_stopped) = (Repeat::Resumed, false);
-                (sending.taken_at, sending.taken_on) = (cx.now.time, cx.now.wall);
-                sending.restart_clock(cx);
+                let swap = sending.progress.lost_swap(paid)?;
+                if swap.is_some() && sending.is_flying() {
+                    return Err(sending
+                        .progress
+                        .refusal("has a bundle in flight: charge it once that has ended"));
+                }
+                sending.lost_swap = swap;
+                sending.make_again(cx);
+                sending.charged_by = Some(ticket);
+                sending.waiters.push((self.waits.set(cx.now.time + CHARGE_WAIT, (key, ticket)), ticket));
             }
         }
         sending.record(cx);
@@ -120,15 +140,132 @@ impl Payments {
         self.wake(cx.now.time, key);
         Ok(())
     }
+
+    /// Comes before each step. What the lost books may have paid does not fail by today's prices, ceilings or accounts: it
+    /// goes on the operator's list, before anything closes its receipt. Returns whether it did.
+    pub(super) fn list_instead_of_failing(
+        &mut self,
+        cx: &mut Context<'_>,
+        host: &mut Host<'_>,
+        sending: &mut Sending,
+    ) -> bool {
+        let (now, progress) = (cx.now.time, &sending.progress);
+        let is_refused = sending.needs_no_route() && sending.setbacks > 0;
+        if !((progress.is_made_again() || progress.waits_as(Repeat::Tried))
+            && (is_refused || sending.is_closing(now))
+            && sending.can_wait())
+        {
+            return false;
+        }
+        sending.give_up(now);
+        sending.lost_swap = None;
+        self.give_up_place(now, sending);
+        self.undecided.insert(sending.leave_to_operator(cx));
+        let charged_by = sending.charged_by.take();
+        if let Some(place) = sending.waiters.iter().position(|(_, ticket)| Some(*ticket) == charged_by) {
+            let (timer, ticket) = sending.waiters.remove(place);
+            self.waits.cancel(timer, (sending.key, ticket));
+            let cause =
+                sending.progress.payment.failure.as_ref().map_or("its time ran out", |it| &it.message);
+            let refusal = sending.progress.refusal(format_args!("could not be made again: {cause}"));
+            host.parts.gate.reply(cx, ticket, Err(refusal));
+        }
+        true
+    }
+}
+
+impl Host<'_> {
+    /// The payee has taken a [`LostSwap`]'s bundle, which the switch has charged to the payer in the payee's method. The
+    /// operator bore the first swap's cost and has its proceeds, so both sides go against its equity.
+    pub(super) fn exchange_lost_swap(
+        &mut self,
+        cx: &mut Context<'_>,
+        account: Name,
+        (from, cost): (Method, Total),
+        (to, proceeds): (Method, Total),
+    ) {
+        self.parts.accounts.charge(cx, account, from, cost);
+        self.parts.books.recover(cx, from, cost);
+        self.take_over_charge(cx, (account, to), proceeds);
+        self.parts.prices.note_lost_swaps(from, Signed::from(cost).0);
+        self.parts.prices.note_lost_swaps(to, (-proceeds).0);
+    }
+
+    /// What the switch has just charged for a payment's bundle.
+    fn take_over_charge(&mut self, cx: &mut Context<'_>, (account, method): (Name, Method), amount: Total) {
+        self.underwrite(cx, (account, method), -amount);
+        self.parts.accounts.under_way_mut(account, method).unbooked -= amount;
+    }
+}
+
+/// What the lost books' swap cost, less its fee, and what it brought.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LostSwap {
+    cost: Total,
+    delivered: Total,
+}
+
+impl LostSwap {
+    /// One bundle, with all that these books lack of it.
+    pub fn plan(self, payment: &Payment) -> Result<Plan, Stuck> {
+        let rest = |all: Total, known| {
+            let rest = all.saturating_sub(known);
+            (Total(1)..=Amount::MAX.total()).contains(&rest).then(|| rest.saturating_amount())
+        };
+        let cause = "its figures are no more than the books have of it, or too large for one bundle";
+        let (value, delivered) = (rest(self.cost, payment.sent).zip(rest(self.delivered, payment.delivered)))
+            .ok_or_else(|| Stuck::ForGood(Rejection::new(Code::F00_BAD_REQUEST, cause)))?;
+        let (path, amounts, lean) = Default::default();
+        Ok(Plan { path, value, parts: 1, amounts, delivered, credible: delivered, lean })
+    }
 }
 
 impl Sending {
-    /// For one that came with the restore. Pieces that have arrived go back by themselves.
+    /// For one that came with the restore.
     pub(super) fn await_repeat(&mut self) {
-        let has_pieces = self.progress.is_gathered() && self.is_part_paid();
-        if !has_pieces && self.progress.payment.order.account.as_str() != OWN_ACCOUNT {
+        if self.can_wait() {
             self.progress.repeat = Repeat::Awaited;
         }
+    }
+
+    /// Pieces that have arrived go back by themselves.
+    fn can_wait(&self) -> bool {
+        let has_pieces = self.progress.is_gathered() && self.is_part_paid();
+        !has_pieces && !self.is_closed() && self.progress.payment.order.account.as_str() != OWN_ACCOUNT
+    }
+
+    fn make_again(&mut self, cx: &Context<'_>) {
+        let progress = &mut self.progress;
+        (progress.repeat, progress.is_stopped) = (Repeat::Resumed, false);
+        // Today's price has set that.
+        if let (Some(swap), Minimum::Slippage(_)) = (self.lost_swap, progress.payment.order.minimum) {
+            progress.payment.minimum = progress.payment.minimum.map(|it| it.min(swap.delivered));
+        }
+        (self.taken_at, self.taken_on) = (cx.now.time, cx.now.wall);
+        (self.setbacks, self.final_rejects) = (0, 0);
+        self.start_afresh();
+        self.restart_clock(cx);
+    }
+
+    /// For one that is made again: whether only this node's receiver can refuse it.
+    pub(super) fn needs_no_route(&self) -> bool {
+        let progress = &self.progress;
+        progress.is_made_again()
+            && progress.outside.is_none()
+            && (self.lost_swap.is_some() || !progress.is_swap())
+    }
+
+    /// At a start. No record has the figures of a charge, so a swap that has yet to leave is listed again.
+    pub(super) fn forget_charge(&mut self, now: Time) {
+        if self.progress.is_made_again() && self.progress.is_swap() && !self.is_flying() && self.can_wait() {
+            self.give_up(now);
+        }
+    }
+
+    /// Why its account may send no more of it. A charge is for what has left already.
+    pub(super) fn obstacle(&self, host: &Host<'_>) -> Option<&'static str> {
+        let account = self.progress.payment.order.account;
+        host.parts.obstacle_to_paying(account).filter(|_| self.progress.repeat != Repeat::Resumed)
     }
 
     /// One that nobody repeats fails at the finish.
@@ -149,15 +286,44 @@ impl Progress {
         self.outside.as_ref().and_then(|it| it.tallow_receiver()).is_some_and(|to| to.node == home)
     }
 
-    /// The lost books' receipt is made again, so it is known what arrives.
-    pub(super) fn check_no_figures(&self, paid: Paid) -> Result<(), Refusal> {
-        let Order { account, key, .. } = &self.payment.order;
-        if paid != Paid::default() {
-            return Err(Refusal::Invalid(format!(
-                "payment {key:?} of account {account} goes to this node, so its line takes no figures"
-            )));
+    fn is_swap(&self) -> bool {
+        self.outside.is_none() && self.payment.order.from != self.exit().1
+    }
+
+    /// `None` if the line has no figures. They never follow from the order: its customer chose those, and no seal shows that
+    /// a lost firm quote was given.
+    pub(super) fn lost_swap(&self, paid: Paid) -> Result<Option<LostSwap>, Refusal> {
+        if paid == Paid::default() {
+            return Ok(None);
         }
-        Ok(())
+        if !self.is_swap() {
+            return Err(self.refusal("goes to this node, so its line takes no figures"));
+        }
+        let order = &self.payment.order;
+        let cost_of = |sent: Total| {
+            if order.exact().is_none() || order.firm_quote().is_some() {
+                return (sent == order.amount).then(|| self.net_amount());
+            }
+            let fee =
+                self.charge.as_ref().map_or(Ok(Total::ZERO), |charge| charge.0.fee_within(sent)).ok()?;
+            (sent <= order.amount).then(|| (sent - fee).min(self.net_amount()))
+        };
+        let delivered = paid.delivered.filter(|it| order.exact().is_none_or(|exact| exact == *it));
+        let cause =
+            "is a swap at this node: give `sent=` and `delivered=` of a complete answer to this order";
+        let (cost, delivered) =
+            paid.sent.and_then(cost_of).zip(delivered).ok_or_else(|| self.refusal(cause))?;
+        Ok(Some(LostSwap { cost, delivered }))
+    }
+
+    pub(super) fn refusal(&self, cause: impl Display) -> Refusal {
+        let Order { account, key, .. } = &self.payment.order;
+        Refusal::Invalid(format!("payment {key:?} of account {account} {cause}"))
+    }
+
+    /// By the operator's charge.
+    pub(super) fn is_made_again(&self) -> bool {
+        self.waits_as(Repeat::Resumed)
     }
 
     pub(super) fn is_undecided_at_home(&self) -> bool {

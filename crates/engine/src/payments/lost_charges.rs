@@ -35,8 +35,7 @@ impl Payments {
             progress.doubt_all();
         }
         let Order { account, key, .. } = progress.payment.order.clone();
-        let refusal = |cause| Refusal::Invalid(format!("payment {key:?} of account {account} {cause}"));
-        let state = progress.take_as(paid).map_err(refusal)?;
+        let state = progress.take_as(paid).map_err(|cause| progress.refusal(cause))?;
 
         let mut sending = self.sending.remove(&entry).expect("just found");
         if self.undecided.remove(&sending.cursor()) {

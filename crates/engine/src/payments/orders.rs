@@ -27,9 +27,9 @@ const MAX_PENDING: usize = 262_144;
 const MAX_PENDING_PER_ACCOUNT: usize = 65_536;
 /// Further callers hear "pending" at once.
 const MAX_WAITERS: usize = 16;
-/// How long the operator's charge waits for the connector to be paid, or an abandoning for the receiver to close,
-/// before it shows the payment as it stands.
-const CHARGE_WAIT: Duration = Duration::from_secs(5);
+/// How long the operator's charge waits for the connector or this node's receiver to be paid, or an abandoning for the
+/// receiver to close, before it shows the payment as it stands.
+pub(super) const CHARGE_WAIT: Duration = Duration::from_secs(5);
 /// A payment is bad unless it has arrived in full this long after its order.
 const PROMPT: Duration = Duration::from_secs(5);
 pub(super) const KIND: &str = "sent";
@@ -113,6 +113,7 @@ impl Payments {
             self.hold_if_at_home(cx, &mut sending);
         } else {
             self.hold_if_retry_is_missing(cx, &mut sending, purpose);
+            self.doubt_if_swap(&mut sending.progress, purpose);
         }
         // Or a restart would find an ordinary payment, and send it.
         if !sending.is_untouched() && (sending.progress.is_stopped || sending.progress.repeat != Repeat::No) {
@@ -221,6 +222,8 @@ impl Payments {
                 self.undecided.insert(sending.cursor());
             } else if is_inherited {
                 self.inherit(cx, host, &mut sending);
+            } else {
+                sending.forget_charge(cx.now.time);
             }
             let expires = sending.progress.has_packet_out().then_some(sending.packet_expires);
             let look_at = if sending.is_flying() { expires } else { Some(cx.now.time) };
@@ -280,7 +283,7 @@ impl Payments {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
         if doubt == Doubt::Charge && sending.is_made_again_by_charge() {
-            return self.decide(cx, host, Id { bytes: entry }, Ruling::Charge(Paid::default())).map(Some);
+            return self.decide(cx, host, ticket, Id { bytes: entry }, Ruling::Charge(Paid::default()));
         }
         if doubt == Doubt::Charge && sending.awaits_word_on_lost_books() {
             return self.charge_lost(cx, host, entry, Paid::default()).map(Some);

@@ -41,7 +41,7 @@ impl Payments {
         else {
             unreachable!("only a bundle in flight has an outcome");
         };
-        // Only a bundle from before this start has no plan.
+        // Only a bundle from before this start has no plan, or a lost swap's, whose receipt has just been written.
         let outcome = match plan {
             None => self.void_if_receipt_is_lost(cx, host, &sending.progress, attempt.value, outcome),
             Some(_) => outcome,

@@ -16,6 +16,7 @@ use super::envelope::Envelope;
 use super::fees::combined;
 use super::host::Host;
 use super::line::Place;
+use super::lost_at_home::LostSwap;
 use super::lowest_fees::LowestFees;
 use super::outside::{Grain, Sample};
 use super::plan::{Flight, Shipment};
@@ -57,6 +58,10 @@ pub(super) struct Sending {
     /// The ILP address and the keys, once something has been sent.
     pub envelope: Option<Box<(String, Envelope)>>,
     pub waiters: Vec<(Timer, Ticket)>,
+    /// The one among them that is the operator's charge.
+    pub charged_by: Option<Ticket>,
+    /// It is booked by these figures, with no swap.
+    pub lost_swap: Option<LostSwap>,
     pub retry_at: Option<Timer>,
     /// In the list of pending payments.
     pub spot: Spot,
@@ -196,6 +201,8 @@ impl Sending {
             late_reply: None,
             envelope: None,
             waiters: Vec::new(),
+            charged_by: None,
+            lost_swap: None,
             retry_at: None,
             spot: Spot::default(),
             taken_at: Time(0),

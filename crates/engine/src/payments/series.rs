@@ -126,7 +126,8 @@ impl Payments {
 
     /// `None` if its receiver has nothing to remember or to look up.
     pub(super) fn try_of(&self, progress: &Progress) -> Option<Try> {
-        let ((stem, number), may_be_old) = (progress.place_in_series(), progress.repeat != Repeat::No);
+        let ((stem, number), may_be_old) =
+            (progress.place_in_series(), !matches!(progress.repeat, Repeat::No | Repeat::Tried));
         (number > 1 || may_be_old).then(|| {
             let name = TryKey { stem, number }.series();
             Try { series: self.seals.series(progress.payment.order.account, &name), number, may_be_old }

@@ -15,7 +15,7 @@ use crate::accounts::Free;
 use crate::business::Id;
 use crate::failure::Failure;
 use crate::frame::Rejection;
-use crate::request::{Order, PendingCursor, Refusal, Reply, Ruling};
+use crate::request::{Order, PendingCursor, Refusal, Reply, Ruling, Ticket};
 use crate::store::{Memo, Stage, entry_key};
 
 const PAGE: usize = 256;
@@ -70,13 +70,15 @@ impl Payments {
         Reply::Pending(page.iter().map(|place| self.sending[&place.2].progress.shown()).collect(), next)
     }
 
+    /// `None` if the payment will answer.
     pub(crate) fn decide(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
+        ticket: Ticket,
         id: Id,
         ruling: Ruling,
-    ) -> Result<Reply, Refusal> {
+    ) -> Result<Option<Reply>, Refusal> {
         let waits =
             |it: &Sending| it.is_undecided() || ruling != Ruling::Send && it.awaits_word_on_lost_books();
         let Some(sending) = self.sending.get_mut(&id.bytes).filter(|it| waits(it)) else {
@@ -89,11 +91,11 @@ impl Payments {
             ));
         }
         if sending.progress.is_undecided_at_home() {
-            self.decide_at_home(cx, id.bytes, ruling)?;
-            return self.find(cx, account, &key);
+            self.decide_at_home(cx, (id.bytes, ticket), ruling)?;
+            return (ruling == Ruling::Send).then(|| self.find(cx, account, &key)).transpose();
         }
         if let Ruling::Charge(paid) = ruling {
-            return self.charge_lost(cx, host, id.bytes, paid);
+            return self.charge_lost(cx, host, id.bytes, paid).map(Some);
         }
         if cx.journal.is_restoring() {
             return Err(Refusal::Invalid("nothing leaves Tallow before `tallow restore --finish`".into()));
@@ -117,7 +119,7 @@ impl Payments {
         (sending.taken_at, sending.taken_on) = (cx.now.time, cx.now.wall);
         sending.record(cx);
         self.wake(cx.now.time, id.bytes);
-        self.find(cx, account, &key)
+        self.find(cx, account, &key).map(Some)
     }
 
     /// An outside one that is abandoned instead has all of its amount in doubt.

@@ -43,7 +43,10 @@ impl Payments {
         let now = cx.now.time;
         host.learn_receiver(&mut sending.progress);
         let lowest_fee = sending.lowest_fee(now, &self.fees);
-        let planned = if sending.progress.is_offering() {
+        sending.lost_swap = sending.lost_swap.filter(|_| !sending.is_closing(now));
+        let planned = if let Some(swap) = sending.lost_swap {
+            swap.plan(&sending.progress.payment)
+        } else if sending.progress.is_offering() {
             self.plan_offer(cx, host, sending)
         } else {
             self.plan_piece(cx, host, sending, lowest_fee)
@@ -95,7 +98,7 @@ impl Payments {
         let is_stopped = sending.is_closed()
             || sending.is_closing(now)
             || host.parts.is_draining
-            || host.parts.obstacle_to_paying(sending.progress.payment.order.account).is_some();
+            || sending.obstacle(host).is_some();
         if !is_stopped
             && !sending.met_busy
             && may_add_stripe(sending)
@@ -303,7 +306,7 @@ impl Payments {
         }));
         let (handover, order) =
             (progress.handover(host.switch, &mut parts[0]).ok_or_else(no_key)?, &progress.payment.order);
-        let bundle = Bundle {
+        let mut bundle = Bundle {
             id,
             deadline,
             timing: Timing::Durable,
@@ -317,18 +320,33 @@ impl Payments {
             destination,
             parts,
         };
-        let upstream = Upstream::Payment { account: order.account, method: order.from, key, number };
-        let may_be_taken = match host.switch.forward(cx, &mut host.parts, upstream, bundle, attempt.value)? {
+        let is_lost_swap = sending.lost_swap.is_some();
+        let (method, value) =
+            if is_lost_swap { (progress.exit().1, plan.delivered) } else { (order.from, attempt.value) };
+        if is_lost_swap {
+            bundle.convert(method, attempt.value, value);
+        }
+        let upstream = Upstream::Payment { account: order.account, method, key, number };
+        let may_be_taken = match host.switch.forward(cx, &mut host.parts, upstream, bundle, value)? {
             Some(delivery) => self.deliver(cx, host, &delivery)?,
             None => true,
         };
+        if is_lost_swap && may_be_taken {
+            host.exchange_lost_swap(
+                cx,
+                order.account,
+                (order.from, attempt.value.total()),
+                (method, value.total()),
+            );
+        }
 
         sending.envelope.iter_mut().for_each(|keys| keys.1.rest());
         (sending.tried_value, sending.hops) = (attempt.value, attempt.route.len() as u8);
         sending.began_at.get_or_insert(now);
         sending.largest_piece = sending.largest_piece.max(attempt.value);
         host.parts.routes.occupy(&plan.path, &plan.amounts);
-        sending.take_off(Flight { id, number, since: now, plan: Some(plan) });
+        // A lost swap says nothing of today's routes or fees.
+        sending.take_off(Flight { id, number, since: now, plan: (!is_lost_swap).then_some(plan) });
         Ok(may_be_taken)
     }
 }

@@ -24,6 +24,8 @@ pub(crate) enum Repeat {
     Undecided,
     /// The operator says that they made it, so it is made again.
     Resumed,
+    /// A swap to this node that is tried at today's price. If that fails, only the operator can say.
+    Tried,
 }
 
 /// See [`Exits`](crate::payments::Exits).

@@ -13,7 +13,7 @@ layout!(
         last_trade: u64,
     }
 );
-layout!(enum Repeat { 0 => No, 1 => Maybe, 2 => Completed, 11 => Stated, 23 => Awaited, 24 => Resumed, 25 => Undecided });
+layout!(enum Repeat { 0 => No, 1 => Maybe, 2 => Completed, 11 => Stated, 23 => Awaited, 24 => Resumed, 25 => Undecided, 26 => Tried });
 layout!(
     struct ExitCount {
         last: Option<u32>,
