@@ -1,6 +1,6 @@
 """A restore is finished, and nothing was lost. A customer takes a new firm quote to a shop of the same node, and pays it twice,
-under two keys. The second must be refused, or fail by its timeout of 2 s. It stays pending, with its money reserved, until the
-operator decides on it. In the control the node was never restored.
+under two keys. The second must be refused, or fail by its timeout of 2 s. It must not wait for the operator, with its
+money reserved. In the control the node was never restored.
 """
 
 from at_home import restore_beside, shop_in_dollars

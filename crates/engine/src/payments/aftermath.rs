@@ -125,6 +125,10 @@ impl Aftermath {
         self.asked_at.unwrap_or(now)
     }
 
+    pub fn is_after_finish(&self, time: WallTime) -> bool {
+        self.restore.and_then(|it| it.finished_at).is_some_and(|at| time >= at)
+    }
+
     pub fn was_asked_before_finish(&self) -> bool {
         self.restore.is_some() && self.repeats_end().is_none()
     }

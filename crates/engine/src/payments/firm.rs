@@ -19,6 +19,8 @@ use crate::refusal::{Refusal, check_key, check_new_key};
 use crate::store::{Party, Record, entry_key};
 
 const MAX_LIFETIME_S: u32 = 86_400;
+pub(super) const FIRM_QUOTE_GONE: &str =
+    "the firm quote has expired, or has been paid or withdrawn: ask for a new one";
 
 impl Entry for Box<FirmQuote> {
     fn record(key: EntryKey, entry: Option<Self>) -> Record<'static> {
@@ -179,6 +181,7 @@ impl Payments {
             unfunded,
         });
         self.remittances.quotes.put(cx, host.parts.accounts, seal, quote.clone());
+        self.note_if_new_quote(cx, host, &quote);
         Ok(quote)
     }
 
@@ -193,7 +196,7 @@ impl Payments {
             .get(&key)
             .filter(|it| Some(&it.id) == order.quote.as_deref() && now < it.expires_at)
         {
-            None => "the firm quote has expired, or has been paid or withdrawn: ask for a new one",
+            None => FIRM_QUOTE_GONE,
             Some(quote) if !is_for(quote) => "the quote was not given for this account, receiver and amount",
             Some(_) if quotes.is_lent(&key) => "another payment is paying this firm quote",
             Some(quote) => return Ok(Some(quote)),

@@ -8,21 +8,26 @@ use std::fmt::Display;
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Method, Name, Signed, Total};
-use tallow_wire::{NodeId, Time};
+use tallow_wire::{NodeId, Time, WallTime};
 
 use super::aftermath::Aftermath;
+use super::firm::FIRM_QUOTE_GONE;
 use super::host::Host;
 use super::orders::CHARGE_WAIT;
 use super::plan::{Plan, Stuck};
+use super::quotes::LIFETIME as QUOTE_LIFETIME;
 use super::receipts::check_at_hand;
+use super::seals::QUOTE_EXPIRED;
 use super::sending::Sending;
 use super::{Payments, Progress};
+use crate::accounts::Free;
+use crate::business::{FirmQuote, QuoteId};
 use crate::failure::{INHERITED, UNFOUND};
 use crate::frame::Rejection;
 use crate::history::{OWN_ACCOUNT, Payment, Receipt};
 use crate::order::{Minimum, Order, Purpose};
 use crate::request::{Paid, PendingCursor, Refusal, Ruling, Ticket};
-use crate::store::{Needs, Repeat};
+use crate::store::{Memo, Needs, Repeat, entry_key};
 use crate::switch::Outcome;
 
 impl Payments {
@@ -41,6 +46,33 @@ impl Payments {
             sending.only_ask(cx, UNFOUND);
             self.undecided.insert(sending.leave_to_operator(cx));
         }
+    }
+
+    /// For a firm quote that has just been given. Its id does not say when.
+    pub(super) fn note_if_new_quote(&self, cx: &mut Context<'_>, host: &mut Host<'_>, quote: &FirmQuote) {
+        let (now, rows) = (cx.now, &mut host.parts.accounts.free_rows);
+        if quote.to.node == self.secrets.home
+            && self.aftermath.expects_repeats(now.wall)
+            && self.aftermath.is_after_finish(now.wall)
+            && rows.admit(now.time, quote.account, Free::Payment).is_ok()
+        {
+            rows.add(now.time, quote.account, Free::Payment);
+            Memo::new(new_quote_row(cx, quote.account, &quote.id)).write(cx, &true);
+        }
+    }
+
+    /// For a new order whose quote is gone. No lost payment can have named one that was given after the finish.
+    pub(super) fn check_quote_may_be_lost(&self, cx: &mut Context<'_>, order: &Order) -> Result<(), Refusal> {
+        let is_at_home = order.to.address().is_some_and(|to| to.node == self.secrets.home);
+        let Some(quote) = order.quote.as_deref().filter(|_| is_at_home) else { return Ok(()) };
+        let (is_new, cause) = if quote.is_firm {
+            let row = new_quote_row(cx, order.account, quote);
+            (Needs::default().row(cx, row) && Memo::<bool>::new(row).find(cx).is_some(), FIRM_QUOTE_GONE)
+        } else {
+            let given_at = WallTime(quote.expires_at.0.saturating_sub(QUOTE_LIFETIME.as_millis() as u64));
+            (self.aftermath.is_after_finish(given_at), QUOTE_EXPIRED)
+        };
+        if is_new { Err(Refusal::Invalid(cause.into())) } else { Ok(()) }
     }
 
     /// For a new payment whose quote is gone. To ask this node would only use up its key.
@@ -172,6 +204,11 @@ impl Payments {
         }
         true
     }
+}
+
+/// It says nothing to the next restore, which may lose the quote's payment.
+fn new_quote_row(cx: &Context<'_>, account: Name, quote: &QuoteId) -> EntryKey {
+    entry_key("new quote", account, &format!("{} {quote}", cx.journal.restored_in()))
 }
 
 impl Host<'_> {

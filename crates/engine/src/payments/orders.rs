@@ -146,9 +146,11 @@ impl Payments {
             host.parts.account(order.account)?;
         }
         host.parts.accounts.policies.check_not_frozen(order.account)?;
-        if self.may_only_ask(cx, order)
-            || self.honour_firm(cx.now.wall, order)?.is_none_or(|quote| quote.unfunded)
-        {
+        let only_asks = self.may_only_ask(cx, order);
+        if only_asks {
+            self.check_quote_may_be_lost(cx, order)?;
+        }
+        if only_asks || self.honour_firm(cx.now.wall, order)?.is_none_or(|quote| quote.unfunded) {
             let held = self.requote_of(cx, order).filter(|(_, it)| !it.unfunded).map(|(_, it)| it.amount);
             let needed = order.amount.saturating_sub(held.unwrap_or_default());
             let funds = host.parts.accounts.check_available(order.account, order.from, needed);

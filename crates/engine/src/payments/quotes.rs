@@ -29,7 +29,7 @@ const MAX_FETCHES: u8 = 16;
 const MAX_NOTES: u8 = 3;
 const MAX_KNOWN_DECIMALS: usize = 65_536;
 /// How long a payment may name a quote. It reserves nothing, and prices move.
-const LIFETIME: Duration = Duration::from_secs(300);
+pub(super) const LIFETIME: Duration = Duration::from_secs(300);
 
 /// A quote that waits for a maker's snapshot.
 #[derive(Debug)]

@@ -10,6 +10,8 @@ use crate::order::Order;
 use crate::origin::Voucher;
 use crate::request::Refusal;
 
+pub(super) const QUOTE_EXPIRED: &str = "the quote has expired: ask for a new one";
+
 pub(crate) struct Seals([u8; 32]);
 
 /// Who pays, from which method, to whom, and how much.
@@ -47,7 +49,7 @@ impl Seals {
         let cause = if given.is_none_or(|given| sha256(&given.seal) != sha256(&quote.seal)) {
             "the quote was not given for this account, receiver and amount"
         } else if now >= quote.expires_at {
-            "the quote has expired: ask for a new one"
+            QUOTE_EXPIRED
         } else {
             return Ok(quote.tariff);
         };
