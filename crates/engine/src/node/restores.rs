@@ -128,7 +128,7 @@ impl Node {
         let is_whole = part.as_ref().is_some_and(|it| has_ended(it) && !it.short);
         // An outside sender's money comes under a lost id whether it is sent again or is more.
         let restored_at = Seam::last(cx).map(|it| it.at);
-        let has_grown = Receipt::grown_since_restore(account, id).find(cx).is_some();
+        let has_grown = Receipt::grown_since_restore(cx, account, id).find(cx).is_some();
         let may_be_new = |it: &&Receipt| {
             it.taken == Total::ZERO && (has_grown || has_ended(it) || Some(it.at) >= restored_at)
         };

@@ -106,9 +106,10 @@ impl Receipt {
         Self::stand_in(account, id).find(cx).flatten().is_some()
     }
 
-    /// That an outside sender has added to it while a restore's lost receipts were being credited.
-    pub(crate) fn grown_since_restore(account: Name, id: Id) -> super::Memo<bool> {
-        super::Memo::new(entry_key("grown since restore", account, &id.to_string()))
+    /// That an outside sender has added to it while the last restore's lost receipts were being credited.
+    pub(crate) fn grown_since_restore(cx: &mut Context<'_>, account: Name, id: Id) -> super::Memo<bool> {
+        let restored_at = super::Seam::last(cx).map_or(0, |it| it.at.0);
+        super::Memo::new(entry_key("grown since restore", account, &format!("{id} {restored_at}")))
     }
 
     /// What the operator has credited as lost beyond all that the books have of it.

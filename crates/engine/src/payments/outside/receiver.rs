@@ -123,7 +123,7 @@ impl Payments {
             self.check_ceiling(host, &to, amount)?;
             self.afford_receipt(cx, host, &passage, &to)?;
             if receipt.delivered > Total::ZERO && self.aftermath.expects_repeats(cx.now.wall) {
-                let grown = Receipt::grown_since_restore(to.account, Id { bytes: key });
+                let grown = Receipt::grown_since_restore(cx, to.account, Id { bytes: key });
                 if grown.find(cx).is_none() {
                     grown.write(cx, &true);
                 }
