@@ -10,4 +10,4 @@
 - **Fix:** The desk records what each asset's last hedge counted, and drops that when any of the asset moves at a hub. Until then the exact opposite takes it back. It never counts less than closes what swaps have opened since, so a real deal on the same terms still flattens the position.
 - **Test:** `makers/hedge-is-not-undone-by-its-opposite`. The tests in `prices/hedges.rs` undo a slip after every history of three steps.
 - **Cost:** Four numbers for each hedged asset in the maker's record.
-- **Left:** An opposite is a deal of its own if its amount or price differs, or if [a deposit or a withdrawal in that asset](hedge-undone-after-a-delivery.md) came between. [Other hedges may](hedge-corrected-before-its-undoing.md). If swaps turn the unit's position between a slip and its opposite, that ends at zero.
+- **Left:** An opposite is a deal of its own if its amount or price differs, or if [some of the hedge must have been delivered](hedge-undone-after-a-delivery.md). [Other hedges may](hedge-corrected-before-its-undoing.md). If swaps turn the unit's position between a slip and its opposite, that ends at zero.

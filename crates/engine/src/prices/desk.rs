@@ -14,7 +14,9 @@ pub(crate) struct Desk {
     pub trades: Option<Trades>,
     /// What hedges have bought and has yet to be deposited. Below zero, it has yet to be withdrawn.
     pub undelivered: BTreeMap<Name, i128>,
-    /// Each asset's last few hedges against the unit, until any of that asset moves at a hub. The oldest is first.
+    /// What has yet to move in both directions, for hedges of opposite sides. It cancels out in `undelivered`.
+    pub opposed: BTreeMap<Name, i128>,
+    /// Each asset's last few hedges, each for as long as all of it may be undelivered. The oldest is first.
     pub undoable: Vec<Undoable>,
     /// By the unit that the maker had at the time.
     pub made: BTreeMap<Name, Made>,
@@ -23,7 +25,9 @@ pub(crate) struct Desk {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Undoable {
     pub asset: Name,
-    /// In the asset and in the unit, with their signs.
+    /// The unit, if that is one of the two.
+    pub against: Name,
+    /// In each of them, with their signs.
     pub sides: (i128, i128),
     /// The unit's position before it, the one that the other assets explained after it, and how far it moved that.
     pub before: i128,
@@ -63,12 +67,32 @@ impl Desk {
         Signed(self.undelivered.get(&asset).copied().unwrap_or_default())
     }
 
+    /// What has yet to be withdrawn, which is below zero, and what has yet to be deposited.
+    pub(super) fn awaited(&self, asset: Name) -> (i128, i128) {
+        let (net, opposed) = (self.undelivered_of(asset).0, self.opposed.get(&asset).copied().unwrap_or(0));
+        (net.min(0) - opposed, net.max(0) + opposed)
+    }
+
+    /// Awaits `new` in place of `old`, each in its own direction. What has moved of `old` already has to move back.
+    pub(super) fn revise(&mut self, asset: Name, (old, new): (i128, i128)) {
+        if old == new {
+            return;
+        }
+        let (out, into) = self.awaited(asset);
+        let (out, into) = (out + new.min(0) - old.min(0), into + new.max(0) - old.max(0));
+        self.undelivered.insert(asset, into + out);
+        self.opposed.insert(asset, into.min(-out));
+        self.opposed.retain(|_, it| *it > 0);
+    }
+
     /// Returns the part of a deposit or withdrawal that hedges have counted already.
     pub(super) fn deliver(&mut self, asset: Name, change: i128) -> i128 {
-        self.undoable.retain(|it| it.asset != asset);
-        let Some(awaited) = self.undelivered.get_mut(&asset) else { return 0 };
-        let delivered = change.clamp((*awaited).min(0), (*awaited).max(0));
-        *awaited -= delivered;
+        let (out, into) = self.awaited(asset);
+        let delivered = change.clamp(out, into);
+        self.revise(asset, (delivered, 0));
+        // Money does not say which hedge it delivers, but some has come of any that is larger than what is left.
+        let (out, into) = self.awaited(asset);
+        self.undoable.retain(|it| it.asset != asset || it.sides.0 != 0 && (out..=into).contains(&it.sides.0));
         delivered
     }
 }

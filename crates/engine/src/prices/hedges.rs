@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use super::Prices;
 use super::desk::Undoable;
 use super::price::Price;
-use super::risk::{Positions, Risk, value_of};
+use super::risk::{Holding, Positions, Risk, value_of};
 use super::settings::MakerSettings;
 
 /// A price that is further from the maker's own is likelier a slip, such as a rate the wrong way up.
@@ -113,32 +113,46 @@ impl Undoable {
     }
 }
 
+/// What a hedge has counted in an asset, and what it counts now.
+type Recount = (i128, i128);
+
 impl Positions {
-    /// How far a hedge moves the unit's position, once its other side has moved.
-    fn count_unit_side(&mut self, (unit, change): (Name, i128), (asset, other): (Name, i128)) -> i128 {
+    /// How a hedge moves the positions in its two assets. The exact opposite of an undelivered one takes that back.
+    fn count(&mut self, unit: Name, mut legs: [(Name, i128); 2]) -> [(Name, Vec<Recount>); 2] {
+        legs.sort_by_key(|(asset, _)| (*asset == unit, *asset));
+        let [(asset, other), (against, change)] = legs;
         let before = self.assets.get(&unit).map_or(0, |held| held.quantity);
         let undoable = &mut self.desk.undoable;
-        if let Some(place) =
-            undoable.iter().rposition(|it| (it.asset, it.sides) == (asset, (-other, -change)))
-        {
-            return self.undo(place, before);
+        let opposite = (asset, against, (-other, -change));
+        if let Some(place) = undoable.iter().rposition(|it| (it.asset, it.against, it.sides) == opposite) {
+            let undone = undoable.remove(place);
+            let recounts =
+                if against == unit { self.undo(undone, place, before) } else { vec![(-change, 0)] };
+            return [(asset, vec![(-other, 0)]), (against, recounts)];
         }
-        let others = self.assets.iter().filter(|(asset, _)| **asset != unit);
-        let mirror = -others.filter_map(|(_, held)| Some(value_of(held.quantity, held.mark?))).sum::<i128>();
-        let mut hedge = Undoable { asset, sides: (other, change), before, mirror, counted: 0 };
-        hedge.counted = hedge.still_to_move();
+        let others = self.assets.iter().filter(|(name, _)| **name != unit);
+        let value = |(name, held): (&Name, &Holding)| {
+            Some(value_of(held.quantity + if *name == asset { other } else { 0 }, held.mark?))
+        };
+        let mirror = -others.filter_map(value).sum::<i128>();
+        let mut hedge = Undoable { asset, against, sides: (other, change), before, mirror, counted: 0 };
+        if against == unit {
+            hedge.counted = hedge.still_to_move();
+        }
         let own = Vec::from_iter((0..undoable.len()).filter(|place| undoable[*place].asset == asset));
         if own.len() >= MOST_UNDOABLE {
             undoable.remove(own[0]);
         }
         undoable.push(hedge);
-        hedge.counted
+        [
+            (asset, vec![(0, other)]),
+            (against, vec![(0, if against == unit { hedge.counted } else { change })]),
+        ]
     }
 
-    /// Takes back what a hedge counted, and counts the later ones as they would have been without it.
-    fn undo(&mut self, place: usize, held: i128) -> i128 {
-        let Undoable { asset, sides: (other, change), before, counted, .. } =
-            self.desk.undoable.remove(place);
+    /// Takes back what a hedge counted in the unit, and counts those from `place` on as they would have been without it.
+    fn undo(&mut self, undone: Undoable, place: usize, held: i128) -> Vec<Recount> {
+        let Undoable { asset, against: unit, sides: (other, change), before, counted, .. } = undone;
         let later = &mut self.desk.undoable[place..];
         // Its opposite may be a deal of its own, which closes what swaps have opened since.
         let flat = if change < 0 { before.min(0) } else { before.max(0) };
@@ -146,21 +160,23 @@ impl Positions {
         // Later hedges may have closed other swaps, so it never counts less than closes the position as it stands.
         let closes = max_by_key(unhedged, up_to(-change, flat - held), |it| it.abs());
         if unhedged.abs() > counted.abs() {
-            return closes;
+            return vec![(-closes, 0)];
         }
         let worth =
             self.assets.get(&asset).and_then(|held| held.mark).map_or(0, |mark| value_of(other, mark));
         let (mut moved, mut recounted) = (-counted, later.to_vec());
-        for hedge in &mut recounted {
+        for hedge in recounted.iter_mut().filter(|it| it.against == unit) {
             (hedge.before, hedge.mirror) = (hedge.before + moved, hedge.mirror + worth);
             let anew = hedge.still_to_move();
             moved += anew - std::mem::replace(&mut hedge.counted, anew);
         }
         if closes.abs() > counted.abs().max(moved.abs()) {
-            return closes;
+            return vec![(-closes, 0)];
         }
+        let recounts = later.iter().zip(&recounted).map(|(old, new)| (old.counted, new.counted));
+        let recounts = recounts.chain([(counted, 0)]).collect();
         later.copy_from_slice(&recounted);
-        moved
+        recounts
     }
 }
 
@@ -201,11 +217,9 @@ impl Risk {
 
         let mut positions = self.positions.clone();
         let unit = positions.unit.unwrap_or(settings.unit);
-        let mut legs = [(asset, change), (against, against_change)];
-        legs.sort_by_key(|(asset, _)| *asset == unit);
-        for (asset, change) in legs.into_iter().filter(|_| !settled) {
-            let change =
-                if asset == unit { positions.count_unit_side((unit, change), legs[0]) } else { change };
+        let counts = (!settled).then(|| positions.count(unit, [(asset, change), (against, against_change)]));
+        for (asset, recounts) in counts.into_iter().flatten() {
+            let change: i128 = recounts.iter().map(|(old, new)| new - old).sum();
             // A unit that is not traded has no position.
             let Some(held) = positions.assets.get_mut(&asset) else { continue };
             let (position, limit) = (self.position(asset), settings.position_limit(asset));
@@ -217,7 +231,7 @@ impl Risk {
                 ));
             }
             held.shift(change);
-            *positions.desk.undelivered.entry(asset).or_default() += change;
+            recounts.into_iter().for_each(|it| positions.desk.revise(asset, it));
         }
         // The next repricing finds the gain, as it finds a swap's spread, and so the loss budget counts it.
         let valued = if positions.assets.contains_key(&asset) { asset } else { against };
@@ -240,7 +254,7 @@ impl Risk {
 mod tests {
     use tallow_money::{Amount, Method};
 
-    use super::super::risk::{Holding, OwnMoney};
+    use super::super::risk::OwnMoney;
     use super::*;
 
     #[derive(Clone, Copy, Debug)]
@@ -256,6 +270,12 @@ mod tests {
 
     /// The positions in euros and in dollars, and then what is undelivered of each. All prices are 1.
     fn after(steps: &[Step]) -> [i128; 4] {
+        let [(eur, eur_out, eur_in), (usd, usd_out, usd_in), _] = desk_after(steps);
+        [eur, usd, eur_out + eur_in, usd_out + usd_in]
+    }
+
+    /// The position, and what is awaited in each direction: in euros, in dollars and in shillings.
+    fn desk_after(steps: &[Step]) -> [(i128, i128, i128); 3] {
         let (mut risk, one) = (Risk::default(), Signed::from(Total::whole(1)).0);
         let method = |asset| format!("{asset}@york").parse::<Method>().unwrap();
         let (name, assets) = (|asset| method(asset).asset(), ["USD", "EUR", "KES"]);
@@ -291,9 +311,10 @@ mod tests {
                 }
             }
         }
-        let [eur, usd] = ["EUR", "USD"].map(name);
-        let awaited = |asset| risk.positions.desk.undelivered_of(asset).0;
-        [risk.position(eur), risk.position(usd), awaited(eur), awaited(usd)].map(|it| it / one)
+        ["EUR", "USD", "KES"].map(name).map(|asset| {
+            let (out, into) = risk.positions.desk.awaited(asset);
+            (risk.position(asset) / one, out / one, into / one)
+        })
     }
 
     const PAID: [Step; 3] = [Swap("EUR", 800), Hub("USD", -800), Buy("EUR", "USD", 800)];
@@ -317,10 +338,15 @@ mod tests {
     #[test]
     fn a_hedge_and_its_opposite_change_nothing_after_any_three_steps() {
         for history in histories() {
-            for (asset, against, amount) in [("EUR", "USD", 500), ("EUR", "USD", -500), ("USD", "EUR", 2000)]
+            for (asset, against, amount) in
+                [("EUR", "USD", 500), ("EUR", "USD", -500), ("USD", "EUR", 2000), ("KES", "EUR", 500)]
             {
                 let slip = [amount, -amount].map(|it| Buy(asset, against, it));
-                assert_eq!(after(&[&history[..], &slip].concat()), after(&history), "{history:?}, {slip:?}");
+                assert_eq!(
+                    desk_after(&[&history[..], &slip].concat()),
+                    desk_after(&history),
+                    "{history:?}, {slip:?}"
+                );
             }
         }
     }
@@ -337,7 +363,7 @@ mod tests {
             for (right, amount) in rights.into_iter().flat_map(|it| [(it, 500), (it, -500)]) {
                 let [slip, undo] = [amount, -amount].map(|it| [Buy("EUR", "USD", it)]);
                 let mended = [&history[..], &slip, right, &undo].concat();
-                assert_eq!(after(&mended), after(&[&history, right].concat()), "{mended:?}");
+                assert_eq!(desk_after(&mended), desk_after(&[&history, right].concat()), "{mended:?}");
             }
         }
     }
@@ -347,7 +373,7 @@ mod tests {
         for history in histories() {
             for amounts in [[500, 900, -500, -900], [500, 900, -900, -500], [-500, 900, 500, -900]] {
                 let mended = [&history[..], &amounts.map(|it| Buy("EUR", "USD", it))].concat();
-                assert_eq!(after(&mended), after(&history), "{mended:?}");
+                assert_eq!(desk_after(&mended), desk_after(&history), "{mended:?}");
             }
         }
     }
@@ -373,6 +399,70 @@ mod tests {
                     let history = [&PAID[..], &since, &[Buy("EUR", "USD", -800)]].concat();
                     assert_eq!(after(&history)[..2], [0, 0], "{history:?}");
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn a_slip_is_undone_after_the_right_hedge_is_delivered() {
+        let right = [Buy("EUR", "USD", 80), Hub("EUR", 30), Hub("EUR", 50)];
+        let mended = [&PAID[..], &right, &[Buy("EUR", "USD", -800)]].concat();
+        assert_eq!(desk_after(&mended), desk_after(&[&PAID[..2], &right].concat()));
+    }
+
+    /// The model adds up swaps and deals. Each side of a deal is delivered at any later time, whole or in parts.
+    #[test]
+    fn random_deals_slips_and_deliveries_leave_the_positions_that_swaps_and_deals_add_up_to() {
+        let assets = ["EUR", "USD", "KES"];
+        for seed in 0..2000u32 {
+            let mut dice =
+                (0u32..).flat_map(|it| tallow_wire::sha256(&[seed, it].map(u32::to_le_bytes).concat()));
+            let mut roll = |sides: usize| usize::from(dice.next().unwrap()) % sides;
+            let (mut steps, mut held, mut owed, mut slips) = (vec![], [0; 3], vec![], vec![]);
+            for turn in 0..24 {
+                // No two are alike, so that only a slip has an opposite.
+                let amount = (100 * roll(9) as i128 + 100 + turn) * [1, -1][roll(2)];
+                let (asset, against) = [(0, 1), (1, 0), (2, 1), (0, 2)][roll(4)];
+                let mut trade = |sign: i128, [first, second]: [usize; 2]| {
+                    (held[first], held[second]) = (held[first] + sign * amount, held[second] - sign * amount);
+                };
+                match roll(6) {
+                    0 => {
+                        let asset = 2 * roll(2);
+                        trade(-1, [asset, 1]);
+                        steps.push(Swap(assets[asset], amount));
+                    }
+                    kind @ 1..=2 => {
+                        trade(1, [asset, against]);
+                        steps.push(Buy(assets[asset], assets[against], amount));
+                        if kind == 1 || roll(2) == 0 {
+                            owed.extend([(asset, amount), (against, -amount)]);
+                        } else {
+                            slips.push((turn, asset, against, amount));
+                        }
+                    }
+                    _ if !owed.is_empty() => {
+                        let (asset, left) = owed.swap_remove(roll(owed.len()));
+                        let rest = left / 2 * roll(2) as i128;
+                        owed.extend((rest != 0).then_some((asset, rest)));
+                        steps.push(Hub(assets[asset], left - rest));
+                    }
+                    _ => {}
+                }
+                // Before as many more hedges can have come as the desk keeps.
+                for (_, asset, against, amount) in slips.extract_if(.., |it| turn == it.0 + 7 || roll(3) == 0)
+                {
+                    (held[asset], held[against]) = (held[asset] - amount, held[against] + amount);
+                    steps.push(Buy(assets[asset], assets[against], -amount));
+                }
+                let expected = [0, 1, 2].map(|asset| {
+                    let slipped = slips.iter().flat_map(|it| [(it.1, it.3), (it.2, -it.3)]);
+                    let sides = owed.iter().copied().chain(slipped).filter(|it| it.0 == asset);
+                    sides.fold((held[asset], 0, 0), |sum, (_, it)| {
+                        (sum.0, sum.1 + it.min(0), sum.2 + it.max(0))
+                    })
+                });
+                assert_eq!(desk_after(&steps), expected, "{steps:?}");
             }
         }
     }

@@ -291,7 +291,7 @@ impl Risk {
             (*own, *taken_over, idle) = (*own - part, *taken_over + part, idle - part);
         }
         self.note_credit(method, done.banked);
-        *self.positions.desk.undelivered.entry(asset).or_default() += done.delivered;
+        self.positions.desk.revise(asset, (0, done.delivered));
         if let Some(held) = self.positions.assets.get_mut(&asset) {
             held.shift(-done.worked_off);
         }
@@ -451,6 +451,7 @@ impl Risk {
             Adjustment::Resume => self.positions.is_paused = false,
             Adjustment::ClearPosition(asset) => {
                 self.positions.desk.undelivered.remove(&asset);
+                self.positions.desk.opposed.remove(&asset);
                 self.positions.desk.undoable.clear();
                 self.positions.unbanked.remove(&asset);
                 self.positions.shifted.retain(|method, _| method.asset() != asset);

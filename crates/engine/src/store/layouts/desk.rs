@@ -11,11 +11,14 @@ layout!(
         made: BTreeMap<Name, Made>,
         #[since(5, Vec::new())]
         undoable: Vec<Undoable>,
+        #[since(5, BTreeMap::new())]
+        opposed: BTreeMap<Name, i128>,
     }
 );
 layout!(
     struct Undoable {
         asset: Name,
+        against: Name,
         sides: (i128, i128),
         before: i128,
         mirror: i128,

@@ -1,0 +1,7 @@
+# Two real hedges on the same terms free the position limit (open)
+
+- **Found by:** Trying the histories nearest to [another fix](opposite-hedges-deliveries-free-position-limit.md).
+- **Shows as:** That bug, if the purchase and the sale have the same amount and the same price.
+- **Cause:** The sale is taken for the purchase's undoing, so neither is awaited.
+- **Why it stays:** The reference promises that an opposite undoes a hedge, and the two requests are the same. Awaiting both would make every undoing [stay awaited](cancelled-hedges-stay-awaited.md). An undoing that names its hedge would tell them apart, but programs written for 7ee4699c name none.
+- **Test:** `makers/opposite-hedges-deliveries-free-position-limit --alike`, which is expected to fail.
