@@ -584,6 +584,8 @@ impl Order {
             format!("the receiver's name is over {} bytes", address::MAX_LENGTH)
         } else if self.minimum == Minimum::Exact(Total::ZERO) {
             "the amount to deliver must be above zero".into()
+        } else if self.quote.as_ref().is_some_and(|quote| quote.is_firm()) && !self.mode.is_all_or_nothing() {
+            "a firm quote is paid in the mode atomic: leave the mode out".into()
         } else if self.exact().is_some() && self.mode == Mode::Streamed && self.to.address().is_some() {
             "a streamed payment cannot deliver an exact amount: use the mode auto".into()
         } else if self.invoice.is_some() && !self.mode.is_all_or_nothing() && self.to.address().is_some() {

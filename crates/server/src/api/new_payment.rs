@@ -214,21 +214,18 @@ impl NewPayment {
         self.shared_secret.is_none() && matches!(&self.to, Destination::Outside(name) if is_pointer(name))
     }
 
-    pub(super) fn into_order(self, api: &Api, sender: &Sender) -> Result<Order, ApiError> {
-        if self.repeat_check.is_some() {
-            return Err(ApiError::invalid("repeat_check is for one payment to a Tallow address, or a swap"));
-        }
-        if self.lost {
-            return Err(ApiError::invalid("lost is for a Tallow address, and takes no repeat_check"));
-        }
-        let (from, to) = (self.from.unwrap_or(sender.home), self.to.payee(api, sender.name));
-        let usual = Order::new(sender.name, self.key, from, to, self.amount);
+    pub fn has_firm_quote(&self) -> bool {
+        self.quote.as_ref().is_some_and(|quote| quote.is_firm())
+    }
+
+    /// What its fields say must arrive, unless they leave that to the default slippage.
+    pub fn stated_minimum(&self) -> Result<Option<Minimum>, &'static str> {
         let quoted = match self.quote.as_ref().map(|quote| (quote.minimum(), quote.is_exact())) {
             Some((amount, true)) => amount.map(Minimum::Exact),
             Some((None, false)) if self.minimum.is_none() => {
-                return Err(ApiError::invalid(
+                return Err(
                     "the quote's price is not confirmed, as its needs_minimum says: check the rate, and state a minimum",
-                ));
+                );
             }
             quote => quote.and_then(|(minimum, _)| minimum).map(Minimum::Amount),
         };
@@ -239,19 +236,25 @@ impl NewPayment {
             quoted.filter(|quoted| self.minimum.is_none() || matches!(quoted, Minimum::Exact(_))),
         ];
         let mut given = minimums.into_iter().flatten();
-        let (minimum, None) = (given.next().unwrap_or(usual.minimum), given.next()) else {
-            return Err(ApiError::invalid(
-                "two of minimum, slippage_ppm, deliver and quote are set: give one, not both",
-            ));
-        };
-        let (quote, invoice) = (self.quote, self.invoice);
-        let mode = match self.mode {
-            mode if !quote.as_ref().is_some_and(|quote| quote.is_firm()) => mode,
-            Mode::Whole | Mode::Atomic => Mode::Atomic,
-            _ => {
-                return Err(ApiError::invalid("a firm quote is paid in the mode atomic: leave the mode out"));
-            }
-        };
+        match (given.next(), given.next()) {
+            (minimum, None) => Ok(minimum),
+            _ => Err("two of minimum, slippage_ppm, deliver and quote are set: give one, not both"),
+        }
+    }
+
+    pub(super) fn into_order(self, api: &Api, sender: &Sender) -> Result<Order, ApiError> {
+        if self.repeat_check.is_some() {
+            return Err(ApiError::invalid("repeat_check is for one payment to a Tallow address, or a swap"));
+        }
+        if self.lost {
+            return Err(ApiError::invalid("lost is for a Tallow address, and takes no repeat_check"));
+        }
+        let stated = self.stated_minimum().map_err(ApiError::invalid)?;
+        // The engine refuses a firm quote in any other mode, once it knows that the key is free.
+        let mode = if self.has_firm_quote() && self.mode == Mode::Whole { Mode::Atomic } else { self.mode };
+        let (from, to) = (self.from.unwrap_or(sender.home), self.to.payee(api, sender.name));
+        let usual = Order::new(sender.name, self.key, from, to, self.amount);
+        let (minimum, quote, invoice) = (stated.unwrap_or(usual.minimum), self.quote, self.invoice);
         let refundable = self.refundable.unwrap_or(invoice.is_some());
         let timeout_s = self.timeout_s.unwrap_or(usual.timeout_s);
         Ok(Order {

@@ -29,8 +29,8 @@ use self::corrections::Run;
 use self::outcome::{Outcome, Tally};
 use self::pace::{Pace, REQUESTS_AT_ONCE};
 use self::sender::Sender;
-use self::tries::Tries;
-pub use self::tries::{current_key, is_cancelled, may_be_tried_again};
+use self::tries::{Tries, may_be_tried_again};
+pub use self::tries::{current_key, is_cancelled, is_left_to_retry};
 use super::remote::{Node, explain};
 use super::sent::{compare, compare_waiting};
 use super::sheet::{self, Decimal, Keys, Row, Sheet};
@@ -131,11 +131,17 @@ fn have_one_start(sheet: &Sheet<'_>) -> bool {
 
 /// Some rows cannot go in a mode that may stop partway.
 fn check_mode(sheet: &Sheet<'_>, mode: Mode) -> anyhow::Result<()> {
-    if mode == Mode::Streamed || (mode == Mode::Auto && sheet.has_column("payee_name")) {
+    if mode == Mode::Streamed
+        || (mode == Mode::Auto && ["payee_name", "quote"].iter().any(|it| sheet.has_column(it)))
+    {
         for Row { line, payment, .. } in sheet.rows() {
             ensure!(
                 payment.payee.is_none(),
                 "line {line}: a payment that names a payee must not stop partway: use --atomic"
+            );
+            ensure!(
+                !payment.has_firm_quote(),
+                "line {line}: a firm quote is paid in the mode atomic: use --atomic"
             );
             ensure!(
                 mode == Mode::Auto || payment.deliver.is_none(),

@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use super::batch::{current_key, is_cancelled, may_be_tried_again};
+use super::batch::{current_key, is_cancelled, is_left_to_retry};
 use super::filter::Filter;
 use super::remote::{Node, explain};
 use super::sent;
@@ -159,7 +159,7 @@ impl OnePayment {
             let status = payment.status.context("the receiver has signed no status for this payment")?;
             return print(serde_json::to_string_pretty(&status.receipt)?);
         }
-        sent::report_in_full(node, &payment, may_be_tried_again(&payment).then_some(IF_A_ROW))
+        sent::report_in_full(node, &payment, is_left_to_retry(&payment).then_some(IF_A_ROW))
     }
 }
 

@@ -231,6 +231,7 @@ impl RowReader<'_> {
             memo: memo.replace("\r\n", "\n"),
             ..NewPayment::new(key, Destination::Address(to), amount)
         };
+        payment.stated_minimum().map_err(anyhow::Error::msg)?;
         Ok(Row { line, from, payment })
     }
 

@@ -103,9 +103,14 @@ pub fn is_cancelled(payment: &Payment) -> bool {
         || payment.status.as_ref().is_some_and(|it| it.receipt.state == RemittanceState::Cancelled)
 }
 
-/// Its payer meant a cancelled row not to be paid.
 pub fn may_be_tried_again(payment: &Payment) -> bool {
-    payment.standing().is_void() && !payment.is_paid_otherwise() && !is_cancelled(payment)
+    payment.standing().is_void() && is_left_to_retry(payment)
+}
+
+/// Now, or once it has come back. Its payer meant a cancelled row not to be paid.
+pub fn is_left_to_retry(payment: &Payment) -> bool {
+    let is_unpaid = payment.standing().is_void() || payment.outcome() == PaymentOutcome::ComingBack;
+    is_unpaid && !payment.is_paid_otherwise() && !is_cancelled(payment)
 }
 
 pub fn is_try_of(key: &str, row_key: &str) -> bool {
