@@ -86,7 +86,16 @@ impl Payments {
                 Frame::ConnectionClose { code: ErrorCode::APPLICATION_ERROR, message: NO_ACCOUNT.into() };
             let frames = reply_frames(&request, &receipt, Amount::ZERO).chain([close]).collect();
             let data = seal(Kind::Reject, amount, frames);
-            return Err(Reject { data, ..Reject::new(Code::F07_CANNOT_RECEIVE, "", NO_ACCOUNT) }.into());
+            let reject = Reject { data, ..Reject::new(Code::F07_CANNOT_RECEIVE, "", NO_ACCOUNT) };
+            // Its payer takes any reply to its close for the end, and does not close again.
+            note_end(&mut receipt, &request, closes(&request));
+            if !receipt.closed {
+                return Err(reject.into());
+            }
+            let is_withheld = host.withholds(&receipt, passage.upstream, false);
+            receipt.stream_total = Total::ZERO;
+            host.book_receipt(cx, (key, receipt), Amount::ZERO, is_withheld);
+            return Ok(Reception::Declined(reject));
         };
 
         let (preimage, violation) = (envelope.preimage(data), violation(&request));
@@ -140,11 +149,7 @@ impl Payments {
             }
         }
         // Deployed senders close with a packet that nothing fulfils.
-        receipt.closed = (closes(&request) || violation.is_some()) && receipt.delivered > Total::ZERO;
-        if let Some(unpaid) = unpaid_of(&request) {
-            receipt.short = unpaid > Total::ZERO;
-            receipt.intended = Some((receipt.delivered + unpaid).min(Total::MAX));
-        }
+        note_end(&mut receipt, &request, closes(&request) || violation.is_some());
         let missed_with = if ruling == Ruling::DeclineWithLeeway { arrived } else { Amount::ZERO };
         let room = of_invoice(&invoice, Amount::MAX, |it| {
             let wider = if amount < least { it.wider_window(least, dust) } else { Amount::ZERO };
@@ -230,6 +235,15 @@ fn open_receipt(
     // A review's decision closes a receipt under its sender, which may yet ask what has arrived.
     found.1.stream_total = found.1.stream_total.max(carried);
     Ok(found)
+}
+
+/// Whether the connection has ended, and how much its payer says is unpaid.
+fn note_end(receipt: &mut Receipt, request: &Packet, is_last: bool) {
+    receipt.closed = is_last && receipt.delivered > Total::ZERO;
+    if let Some(unpaid) = unpaid_of(request) {
+        receipt.short = unpaid > Total::ZERO;
+        receipt.intended = Some((receipt.delivered + unpaid).min(Total::MAX));
+    }
 }
 
 fn closes(request: &Packet) -> bool {
