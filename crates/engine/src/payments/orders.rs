@@ -244,6 +244,11 @@ impl Payments {
         }
     }
 
+    /// For one that [`Self::find`] finds. [`Self::abandon`] then only shows it.
+    pub(crate) fn has_ended(&self, account: Name, key: &str) -> bool {
+        !self.sending.contains_key(&entry_key(KIND, account, key))
+    }
+
     /// The method that the order's key was first used with. `None` if the order is new, and so needs every check.
     pub(crate) fn method_of(&self, cx: &mut Context<'_>, order: &Order) -> Option<Method> {
         let entry = order.entry_key();

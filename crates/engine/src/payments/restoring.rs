@@ -50,6 +50,10 @@ impl Payment {
         returned.came_back += recourse.waiting;
         returned
     }
+
+    fn is_all_back(&self, recourse: &Recourse) -> bool {
+        self.is_restored() && !recourse.is_awaited
+    }
 }
 
 impl Payments {
@@ -279,13 +283,28 @@ impl Payments {
         if !self.has_place_for_recourse(&key, &payment) {
             return Err(Refusal::Busy("too many of the account's payments may yet come back"));
         }
-        if before.is_awaited || !payment.is_restored() {
+        if !payment.is_all_back(&before) {
             let recourse = Recourse { accepted: Some(minimum), ..before };
             // No customer can make a return of a payment that arrived.
             let may_restore = before.is_awaited;
             self.await_or_restore(cx, host, (key, payment), recourse, may_restore);
         }
         Ok(self.with_return(&key, ended(cx, &key)))
+    }
+
+    /// For a payment that [`Self::find`] finds: whether [`Self::accept`] would change nothing.
+    pub(crate) fn has_accepted(
+        &self,
+        cx: &mut Context<'_>,
+        (account, name): (Name, &str),
+        minimum: Total,
+    ) -> bool {
+        self.has_ended(account, name) && {
+            let key = entry_key(KIND, account, name);
+            let payment = ended(cx, &key);
+            let recourse = self.recourse_of(cx, &key, &payment);
+            recourse.accepted == Some(minimum) || payment.is_all_back(&recourse)
+        }
     }
 
     fn await_or_restore(

@@ -121,6 +121,7 @@ impl Node {
                 let verb = if *doubt == Doubt::Charge { "Charge" } else { "Write off" };
                 let summary = format!("{verb} what is in doubt of the payment {key:?} of {account}");
                 Need::two(Accounts, Meaning::with(summary, [format!("at most {amount} {from}, to {to}")]))
+                    .unless(self.payments.has_ended(*account, key))
             }
             Request::SettlePacket { id, pays } => match Unpaid::find(cx, *id).filter(Unpaid::is_listed) {
                 Some(Unpaid { account, method, due, .. }) => {
@@ -294,6 +295,7 @@ impl Node {
                     Payments,
                     format!("Accept as little as {minimum} back for the payment {key:?} of {account}"),
                 )
+                .unless(self.payments.has_accepted(cx, (account, key), minimum))
             }
 
             Request::Hedge(ref hedge @ NewHedge { ref key, amount, asset, force, .. }) => {
