@@ -266,7 +266,14 @@ impl<K: Keeper> Oversight<K> {
 
     /// Ends the request, unless it would still do just what its approver was shown.
     pub fn check_meaning(&mut self, cx: &mut Context<'_>, id: Name, need: &Need) -> Result<(), Refusal> {
-        if need.meaning().zip(self.waiting.get(id)).is_some_and(|(now, shown)| now.reads_as(&shown.meaning)) {
+        // Release 7ee4699c let several hedges or write-offs wait under one key.
+        let key = need.meaning().and_then(|now| now.key.as_ref());
+        if key.is_none_or(|key| self.rejection_of(cx, &key.scope).is_none())
+            && need
+                .meaning()
+                .zip(self.waiting.get(id))
+                .is_some_and(|(now, shown)| now.reads_as(&shown.meaning))
+        {
             return Ok(());
         }
         self.give_up(cx, &[id], ApprovalState::Stale);

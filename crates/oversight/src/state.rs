@@ -42,6 +42,10 @@ pub trait Keeper {
     fn restate(_request: &[u8]) -> Option<Vec<u8>> {
         None
     }
+    /// The idempotency key of a stored request, and its scope, if an earlier release may have left them out of its meaning.
+    fn key_of(_request: &[u8]) -> Option<(String, EntryKey)> {
+        None
+    }
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -140,8 +144,11 @@ impl<K: Keeper> Oversight<K> {
         if let Some(kept) = self.waiting.with_key(scope).and_then(Waiting::kept) {
             return KeyState::Waits(kept);
         }
-        let rejection = self.has_rejected.then(|| K::find_rejection(cx, key_of_rejection(scope)));
-        rejection.flatten().map_or(KeyState::Free, KeyState::Rejected)
+        self.rejection_of(cx, scope).map_or(KeyState::Free, KeyState::Rejected)
+    }
+
+    pub(crate) fn rejection_of(&self, cx: &mut Context<'_>, scope: &EntryKey) -> Option<Name> {
+        self.has_rejected.then(|| K::find_rejection(cx, key_of_rejection(scope)))?
     }
 
     /// For a token that the host keeps.
@@ -460,12 +467,15 @@ impl<K: Keeper> Oversight<K> {
             return Err(Malformed("a newer Tallow stored this record of tokens or approvals".into()));
         };
         let mut record = decode(body)?;
-        // The repeat of a request with no key is known by its bytes.
+        // A repeat is known by its key, or else by its bytes.
         if let Record::Waits(waiting) = &mut record
             && let (None, Deed::Hosts(request)) = (&waiting.meaning.key, &mut waiting.deed)
-            && let Some(restated) = K::restate(request)
         {
-            *request = restated;
+            if let Some((key, scope)) = K::key_of(request) {
+                waiting.meaning = std::mem::take(&mut waiting.meaning).keyed(&key, scope, &[]);
+            } else if let Some(restated) = K::restate(request) {
+                *request = restated;
+            }
         }
         self.apply(record);
         Ok(())

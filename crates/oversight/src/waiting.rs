@@ -66,9 +66,11 @@ pub(crate) struct Table {
 
 /// What a repeat has in common with its first.
 pub(crate) fn identity(caller: Caller, meaning: &Meaning, deed: Option<&Deed>) -> [u8; 32] {
-    match &meaning.key {
+    // What is personal follows from the deed, and release 7ee4699c showed less of it.
+    let Meaning { summary, details, row, key, personal: _ } = meaning;
+    match key {
         Some(key) => identity_of_key(&key.scope),
-        None => sha256(&encode(&(false, caller, meaning, deed))),
+        None => sha256(&encode(&(false, caller, summary, details, row, deed))),
     }
 }
 

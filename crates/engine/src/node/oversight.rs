@@ -49,6 +49,10 @@ impl Keeper for InJournal {
     fn restate(request: &[u8]) -> Option<Vec<u8>> {
         Request::from_stored(request).to_stored()
     }
+
+    fn key_of(request: &[u8]) -> Option<(String, EntryKey)> {
+        Request::from_stored(request).key().map(|(key, row)| (key.into(), row))
+    }
 }
 
 impl Node {
