@@ -1,5 +1,6 @@
 //! A payment to an outside receiver waits while the backup's store is down. It leaves after `backup off`, and the node
-//! is destroyed. The repeat must send nothing, whatever the operator leaves undone.
+//! is destroyed. The repeat must send nothing, whatever the operator leaves undone. Only a receiver at the same
+//! node has lost its receipt too, so there the charge must make the payment again.
 
 use anyhow::{Result, ensure};
 use tallow_engine::{Invitations, Mode, Order, Paid, Payee, PaymentState, Reply, Request, Ruling};
@@ -11,9 +12,11 @@ use super::stage::{SECOND, Stage};
 use crate::plan::{Process, customer};
 
 const CHARGE: Ruling = Ruling::Charge(Paid { sent: None, delivered: None });
+const MAX_CHARGES: usize = 30;
 
 pub struct LostExit {
     node: usize,
+    is_at_home: bool,
     key: String,
     request: Request,
 }
@@ -48,7 +51,7 @@ impl LostExit {
         }
         stage.mesh().give_up_backup(primary);
         stage.sleep(SECOND).await;
-        has_left().await?.then_some(Self { node, key, request })
+        has_left().await?.then_some(Self { node, is_at_home: to == node, key, request })
     }
 
     pub async fn repeat_around(self, stage: &Stage, finish: impl Future<Output = Result<()>>) -> Result<()> {
@@ -72,10 +75,30 @@ impl LostExit {
             "a repeat did not wait: {payment:?}"
         );
         // An answer may be lost, and the second try is then refused.
-        _ = stage
-            .insist(self.node, Request::Decide { id: payment.order.decision_id(), ruling: CHARGE })
-            .await?;
-        let payment = stage.read_payment(self.node, customer(), &self.key).await?;
+        let charge = async || {
+            _ = stage
+                .insist(self.node, Request::Decide { id: payment.order.decision_id(), ruling: CHARGE })
+                .await?;
+            stage.read_payment(self.node, customer(), &self.key).await
+        };
+        let mut payment = charge().await?;
+        if self.is_at_home {
+            // It is listed again if a fault outlasts its timeout.
+            for _ in 0..MAX_CHARGES {
+                if payment.state == PaymentState::Pending {
+                    stage.sleep(SECOND).await;
+                    payment = charge().await?;
+                }
+            }
+            let amount = payment.order.amount;
+            ensure!(
+                (payment.state, payment.sent, payment.delivered + payment.fee)
+                    == (PaymentState::Complete, amount, amount),
+                "a repeat to the same node was not made again: {payment:?}"
+            );
+            stage.count("lost outside payments charged");
+            return Ok(());
+        }
         ensure!(
             (payment.sent, payment.attempts) == (payment.order.amount, 0),
             "a repeat was not charged: {payment:?}"
