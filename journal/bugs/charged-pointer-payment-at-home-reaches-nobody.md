@@ -7,5 +7,5 @@
 - **Test:** `restores/pointer-payment-at-home-is-made-again`. In `charged-pointer-payment-at-home-reaches-nobody` the charge comes before the finish, so it is refused, and nobody has paid.
 - **Wrong guess:** A draft of the first script wanted the hubs' count to be met in every form. A payment that was pending before the first `backup set` may get its number after the backup's point. That number is not booked, so it takes `restore --all-repeated`.
 - **Cost:** Its line takes no figures, so a part of it cannot be charged.
-- **What stays open:** [One that the backup lacks](unbacked-pointer-payment-at-home-reaches-nobody.md).
+- **Fixed later:** [One that the backup lacks](unbacked-pointer-payment-at-home-reaches-nobody.md).
 - **Missed:** [A pointer in another currency](pointer-swap-at-home-completes-without-its-receipt.md), with a packet out at a peer's maker when the backup was made.

@@ -289,7 +289,7 @@ impl Payments {
         if is_flying && doubt != Doubt::Reserve && !is_repeat {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
-        if doubt == Doubt::Charge && sending.is_made_again_by_charge() {
+        if doubt == Doubt::Charge && sending.is_made_again_by_charge(self.secrets.home) {
             return self.decide(cx, host, ticket, Id { bytes: entry }, Ruling::Charge(Paid::default()));
         }
         if doubt == Doubt::Charge && sending.awaits_word_on_lost_books() {

@@ -7,6 +7,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
+use tallow_wire::NodeId;
 
 use super::Payments;
 use super::host::Host;
@@ -16,7 +17,7 @@ use crate::business::Id;
 use crate::failure::Failure;
 use crate::frame::Rejection;
 use crate::request::{Order, PendingCursor, Refusal, Reply, Ruling, Ticket};
-use crate::store::{Memo, Stage, entry_key};
+use crate::store::{Memo, Repeat, Stage, entry_key};
 
 const PAGE: usize = 256;
 const UNPAYABLE: &str = "the receiver's URL did not take this payment when it was asked for";
@@ -85,10 +86,19 @@ impl Payments {
             return Err(Refusal::NotFound(format!("no payment {id} waits for a decision")));
         };
         let Order { account, key, .. } = sending.progress.payment.order.clone();
-        if sending.is_made_again_by_charge() && cx.journal.is_restoring() {
+        if sending.is_made_again_by_charge(self.secrets.home) && cx.journal.is_restoring() {
             return Err(Refusal::Invalid(
                 "it goes to this node, and is decided after `tallow restore --finish`".into(),
             ));
+        }
+        if let Ruling::Charge(paid) = ruling
+            && sending.awaits_decision_at(self.secrets.home)
+        {
+            sending.progress.lost_swap(paid)?;
+            sending.let_pay(host);
+            // The operator's word is that a cancellation came too late.
+            (sending.progress.repeat, sending.progress.payment.cancelled) = (Repeat::Undecided, false);
+            self.aftermath.exits.note_found(cx);
         }
         if sending.progress.is_undecided_at_home() {
             self.decide_at_home(cx, (id.bytes, ticket), ruling)?;
@@ -101,9 +111,7 @@ impl Payments {
             return Err(Refusal::Invalid("nothing leaves Tallow before `tallow restore --finish`".into()));
         }
         self.undecided.remove(&sending.cursor());
-        let outside = sending.outside();
-        let exit = host.switch.exit_for(&host.parts, account, &outside.details.destination);
-        (outside.stage, outside.exit) = (Stage::Paying, exit.unwrap_or(outside.exit));
+        sending.let_pay(host);
         if !sending.progress.sends_no_more() {
             // It has not been tried yet.
             sending.restart_clock(cx);
@@ -122,8 +130,11 @@ impl Payments {
         self.find(cx, account, &key).map(Some)
     }
 
-    /// An outside one that is abandoned instead has all of its amount in doubt.
+    /// An outside one that is abandoned instead has all of its amount in doubt, unless its receipt was lost too.
     pub(super) fn doubt_if_undecided(&mut self, sending: &mut Sending) {
+        if sending.awaits_decision_at(self.secrets.home) {
+            sending.outside().stage = Stage::Paying;
+        }
         if self.undecided.remove(&sending.cursor()) && sending.awaits_word_on_lost_books() {
             sending.progress.doubt_all();
         }
@@ -132,13 +143,29 @@ impl Payments {
 
 impl Sending {
     pub(super) fn is_undecided(&self) -> bool {
-        self.progress.outside.as_ref().is_some_and(|outside| outside.stage == Stage::Undecided)
-            || self.progress.is_undecided_at_home()
+        self.awaits_decision() || self.progress.is_undecided_at_home()
     }
 
     /// For an outside payment. Its receipt was lost with it, so a charge alone would reach nobody.
-    pub(super) fn is_made_again_by_charge(&self) -> bool {
+    pub(super) fn is_made_again_by_charge(&self, home: NodeId) -> bool {
         self.progress.outside.is_some() && self.progress.is_undecided_at_home()
+            || self.awaits_decision_at(home)
+    }
+
+    /// Whether it goes to one of this node's own pointers, and was listed when it was asked for.
+    fn awaits_decision_at(&self, home: NodeId) -> bool {
+        self.awaits_decision() && self.progress.is_to_own_pointer(home)
+    }
+
+    fn awaits_decision(&self) -> bool {
+        self.progress.outside.as_ref().is_some_and(|outside| outside.stage == Stage::Undecided)
+    }
+
+    /// For an outside payment. The routes may have changed while it waited.
+    fn let_pay(&mut self, host: &Host<'_>) {
+        let (account, outside) = (self.progress.payment.order.account, self.outside());
+        let exit = host.switch.exit_for(&host.parts, account, &outside.details.destination);
+        (outside.stage, outside.exit) = (Stage::Paying, exit.unwrap_or(outside.exit));
     }
 
     pub(super) fn cursor(&self) -> PendingCursor {
