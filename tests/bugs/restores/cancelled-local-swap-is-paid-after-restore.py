@@ -1,11 +1,13 @@
 """A swap to the same node is pending in the backup. In the lost window its client asks again, and then cancels it.
 
-Both requests are repeated in their order, as the guide says. In the control the backup has the cancellation.
+Both requests are repeated in their order, and the operator gives what is listed to `--send`, as the guide says.
+In the control the backup has the cancellation.
 """
 
 from firm import CONTROL, must, run
-from operators import carries, link, need
+from operators import carries, link, need, within
 from restores import back_up_once, restore_site
+from unbacked import decide_all
 
 PAYMENTS = "/v1/accounts/main/payments"
 
@@ -35,6 +37,10 @@ def case(net):
     restore_site(a)
     a.must("token", "reset")
     need("a price", lambda: carries(a, maker) and a.quote(shop, "100"), 60)
+    window()
+    a.must("restore", "--finish")
+    decide_all(a, "--send")
+    within(20, lambda: a.get(f"{PAYMENTS}/k")["state"] != "pending")
     again = window()
     return (
         first == again == "failed" and a.balance("shop") == 0,

@@ -1,7 +1,7 @@
 """A row to a closed account of the payer's own node fails, and its second try pays another node. The account is opened
 again. A restore loses all that, and the first run is repeated after its finish. The operator says that it was not paid.
 
-With --cancel it is cancelled instead. With --early it was also repeated before the finish. With --refund the tries are a
+With --cancel it is cancelled first. With --early it was also repeated before the finish. With --refund the tries are a
 refund's. With --unfunded the account has been refused an outside payment of its own, which is no repeat.
 """
 
@@ -46,8 +46,7 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     seen["it is listed"] = len(a.must("restore", "--undecided", "--json").json()) == 1
     if "--cancel" in sys.argv:
         a.api("POST", "/v1/accounts/main/payments/may%2Fbruno/cancel")
-    else:
-        seen["it fails"] = "1 to this node failed" in decide_all(a, "--send").out
+    seen["it fails"] = "1 to this node failed" in decide_all(a, "--send").out
     seen["the retry is booked"] = send(there) == 0 and a.balance() == balance
     seen["status is clear"] = within(10, lambda: "tallow restore" not in a.run("status").out)
     got = a.balance("bruno"), b.balance("bruno")

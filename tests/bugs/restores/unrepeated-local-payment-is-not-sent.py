@@ -1,6 +1,6 @@
 """A swap is pending in the backup, and is cancelled in the lost window. The restored node restarts, and nobody repeats it.
 
-With --cancel the cancellation is repeated, and then the order.
+With --cancel the cancellation is repeated before the finish, and the order after it.
 """
 
 import sys
@@ -30,9 +30,8 @@ def case(net):
     a.restart()
     need("the link", lambda: carries(a, maker), 60)
     if "--cancel" in sys.argv:
-        must(a, "POST", f"{PAYMENTS}/k/cancel")
-    else:
-        a.must("restore", "--finish")
+        a.api("POST", f"{PAYMENTS}/k/cancel")
+    a.must("restore", "--finish")
     has_ended = within(20, lambda: a.get(f"{PAYMENTS}/k")["state"] != "pending")
     again = must(a, "POST", PAYMENTS, order)
     return (
