@@ -36,14 +36,7 @@ impl Payments {
         };
         let is_in_pieces = payment.order.mode == Mode::Atomic && payment.state != PaymentState::Complete;
         let entry = payment.order.entry_key();
-        // Without a quote its repeat would have been made at once, and this could have come too late.
-        if self.sending.get(&entry).is_some_and(|it| {
-            it.progress.is_made_again() || payment.order.quote.is_some() && it.progress.is_undecided_at_home()
-        }) {
-            return Err(Refusal::Busy(
-                "it may have been paid before the restore: ask again once the operator has decided it",
-            ));
-        }
+        self.check_cancel_at_home(cx, entry)?;
         self.note_cancel(cx, host, entry, (payment.may_await_payee(), keeps_cover));
         let may_have_arrived = matches!(payment.state, PaymentState::Complete | PaymentState::Abandoned);
         if may_have_arrived && payment.order.payee.is_some() && !self.sending.contains_key(&entry) {

@@ -22,7 +22,7 @@ use super::sending::Sending;
 use super::{Payments, Progress};
 use crate::accounts::Free;
 use crate::business::{FirmQuote, QuoteId};
-use crate::failure::{INHERITED, UNFOUND};
+use crate::failure::{Failure, INHERITED, UNFOUND};
 use crate::frame::Rejection;
 use crate::history::{OWN_ACCOUNT, Payment, Receipt};
 use crate::order::{Minimum, Order, Purpose};
@@ -89,6 +89,31 @@ impl Payments {
         if self.aftermath.was_asked_before_finish() && is_plain && is_at_home {
             progress.repeat = Repeat::Tried;
         }
+    }
+
+    /// A cancellation may repeat one that came in time, or be new and too late. Only the operator knows, so it merely stops
+    /// a payment that is being tried.
+    pub(super) fn check_cancel_at_home(
+        &mut self,
+        cx: &mut Context<'_>,
+        key: EntryKey,
+    ) -> Result<(), Refusal> {
+        let Some(sending) = self.sending.get_mut(&key) else { return Ok(()) };
+        let progress = &sending.progress;
+        if progress.waits_as(Repeat::Tried) && sending.can_wait() {
+            sending.progress.payment.failure = Some(Failure::cancelled());
+            sending.give_up(cx.now.time);
+            sending.record(cx);
+            self.wake(cx.now.time, key);
+        } else if !(progress.is_undecided_at_home()
+            || progress.is_made_again()
+            || sending.awaits_repeat(&self.aftermath))
+        {
+            return Ok(());
+        }
+        Err(Refusal::Busy(
+            "it may have been paid before the restore: ask again once the operator has decided it",
+        ))
     }
 
     /// What its receipt has taken, if it goes to this node and a restore may have lost some of that. A peer can still have
