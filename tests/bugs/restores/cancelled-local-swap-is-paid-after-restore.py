@@ -4,6 +4,7 @@ Both requests are repeated in their order, and the operator gives what is listed
 In the control the backup has the cancellation.
 """
 
+from at_home import cancel_is_honest
 from firm import CONTROL, must, run
 from operators import carries, link, need, within
 from restores import back_up_once, restore_site
@@ -23,8 +24,7 @@ def case(net):
 
     def window():
         must(a, "POST", f"{PAYMENTS}?wait_s=2", order)
-        a.api("POST", f"{PAYMENTS}/k/cancel")
-        return a.get(f"{PAYMENTS}/k")["state"]
+        return a.get(f"{PAYMENTS}/k")["state"] if cancel_is_honest(a, f"{PAYMENTS}/k") else "wrongly answered"
 
     maker.must("maker", "pause")
     must(a, "POST", f"{PAYMENTS}?wait_s=0", order)
@@ -37,15 +37,15 @@ def case(net):
     restore_site(a)
     a.must("token", "reset")
     need("a price", lambda: carries(a, maker) and a.quote(shop, "100"), 60)
-    window()
+    repeated = window()
     a.must("restore", "--finish")
     decide_all(a, "--send")
     within(20, lambda: a.get(f"{PAYMENTS}/k")["state"] != "pending")
     again = window()
     return (
-        first == again == "failed" and a.balance("shop") == 0,
+        first == again == "failed" and repeated in ("failed", *["pending"] * (not CONTROL)) and a.balance("shop") == 0,
         "a cancelled payment to stay failed",
-        f"{first}, and then {again}; the shop has {a.balance('shop')}",
+        f"{first}, then {repeated}, and then {again}; the shop has {a.balance('shop')}",
     )
 
 

@@ -7,6 +7,7 @@ refund's. With --unfunded the account has been refused an outside payment of its
 
 import sys
 
+from at_home import cancel_is_honest
 from firm import open_account, pay
 from frame import run
 from operators import Network, carries, need, within
@@ -45,7 +46,7 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     need("the route", lambda: has_hub(a) and carries(a, b) and a.quote(there, "1"), 60)
     seen["it is listed"] = len(a.must("restore", "--undecided", "--json").json()) == 1
     if "--cancel" in sys.argv:
-        a.api("POST", "/v1/accounts/main/payments/may%2Fbruno/cancel")
+        seen["the cancel is honest"] = cancel_is_honest(a, "/v1/accounts/main/payments/may%2Fbruno")
     seen["it fails"] = "1 to this node failed" in decide_all(a, "--send").out
     seen["the retry is booked"] = send(there) == 0 and a.balance() == balance
     seen["status is clear"] = within(10, lambda: "tallow restore" not in a.run("status").out)

@@ -5,6 +5,7 @@ With --cancel the cancellation is repeated before the finish, and the order afte
 
 import sys
 
+from at_home import cancel_is_honest
 from firm import must, run
 from operators import carries, link, need, within
 from restores import back_up_once, restore_site
@@ -30,7 +31,7 @@ def case(net):
     a.restart()
     need("the link", lambda: carries(a, maker), 60)
     if "--cancel" in sys.argv:
-        a.api("POST", f"{PAYMENTS}/k/cancel")
+        need("an honest answer to the cancel", lambda: cancel_is_honest(a, f"{PAYMENTS}/k"), 0)
     a.must("restore", "--finish")
     has_ended = within(20, lambda: a.get(f"{PAYMENTS}/k")["state"] != "pending")
     again = must(a, "POST", PAYMENTS, order)

@@ -39,3 +39,9 @@ def restore_beside(node: Node, peer: Node) -> None:
 
 def listed_keys(node: Node) -> list[str]:
     return [it["payment"]["order"]["key"] for it in node.must("restore", "--undecided", "--json").json()]
+
+
+def cancel_is_honest(node: Node, path: str) -> bool:
+    """Cancels the payment at `path`. Either that fails it, or the node says to ask again and leaves it pending."""
+    status = node.api("POST", f"{path}/cancel")[0]
+    return (status, node.get(path)["state"]) in [(200, "failed"), (429, "pending")]

@@ -51,7 +51,7 @@ pub(crate) fn entry_key(kind: &str, account: Name, key: &str) -> EntryKey {
 
 impl Id {
     /// Both ends know the destination, and the receipt is stored under this.
-    pub(crate) fn of_payment(to: &Address, destination: &str) -> Self {
+    pub fn of_payment(to: &Address, destination: &str) -> Self {
         Self { bytes: entry_key("received", to.account, destination) }
     }
 }

@@ -3,7 +3,8 @@
 //! node has lost its receipt too, so there the charge must make the payment again.
 
 use anyhow::{Result, ensure};
-use tallow_engine::{Invitations, Mode, Order, Paid, Payee, PaymentState, Reply, Request, Ruling};
+use tallow_engine::business::Id;
+use tallow_engine::{Invitations, Mode, Order, Paid, Payee, Payment, PaymentState, Reply, Request, Ruling};
 use tallow_money::Total;
 
 use super::backups::Vault;
@@ -12,11 +13,11 @@ use super::stage::{SECOND, Stage};
 use crate::plan::{Process, customer};
 
 const CHARGE: Ruling = Ruling::Charge(Paid { sent: None, delivered: None });
-const MAX_CHARGES: usize = 30;
 
 pub struct LostExit {
     node: usize,
-    is_at_home: bool,
+    /// If it goes to the same node.
+    receipt: Option<Id>,
     key: String,
     request: Request,
 }
@@ -51,7 +52,9 @@ impl LostExit {
         }
         stage.mesh().give_up_backup(primary);
         stage.sleep(SECOND).await;
-        has_left().await?.then_some(Self { node, is_at_home: to == node, key, request })
+        let Request::PayOutside { details, .. } = &request else { unreachable!("it goes outside") };
+        let receipt = (to == node).then(|| Id::of_payment(&plan.address(to), &details.destination));
+        has_left().await?.then_some(Self { node, receipt, key, request })
     }
 
     pub async fn repeat_around(self, stage: &Stage, finish: impl Future<Output = Result<()>>) -> Result<()> {
@@ -81,20 +84,30 @@ impl LostExit {
                 .await?;
             stage.read_payment(self.node, customer(), &self.key).await
         };
-        let mut payment = charge().await?;
-        if self.is_at_home {
-            // It is listed again if a fault outlasts its timeout.
-            for _ in 0..MAX_CHARGES {
-                if payment.state == PaymentState::Pending {
-                    stage.sleep(SECOND).await;
-                    payment = charge().await?;
+        let process = Process::Node(self.node);
+        let mut charged = (stage.now(), stage.starts(process));
+        let payment = charge().await?;
+        if self.receipt.is_some() {
+            let look = async || {
+                let payment = stage.read_payment(self.node, customer(), &self.key).await?;
+                let is_listed = undecided(stage, self.node).await?.iter().any(|it| it.order == payment.order);
+                if is_listed {
+                    // Only a fault can take the charge, or outlast the payment's timeout.
+                    let had_fault =
+                        stage.starts(process) != charged.1 || stage.faults_since(process, charged.0) > 0;
+                    ensure!(had_fault, "a charged repeat is still listed: {payment:?}");
+                    charged = (stage.now(), stage.starts(process));
+                    charge().await?;
                 }
-            }
-            let amount = payment.order.amount;
+                Ok(Some(payment).filter(|it| it.state != PaymentState::Pending))
+            };
+            let payment = stage.until("a charged repeat ended", look).await?;
+            let (amount, arrived) =
+                (payment.order.amount, stage.arrived((self.node, customer()), self.receipt).await?);
             ensure!(
-                (payment.state, payment.sent, payment.delivered + payment.fee)
-                    == (PaymentState::Complete, amount, amount),
-                "a repeat to the same node was not made again: {payment:?}"
+                (payment.state, payment.sent, payment.delivered + payment.fee, payment.delivered)
+                    == (PaymentState::Complete, amount, amount, arrived),
+                "a repeat to the same node was not made again: {arrived} has arrived of {payment:?}"
             );
             stage.count("lost outside payments charged");
             return Ok(());
@@ -105,6 +118,13 @@ impl LostExit {
         );
         stage.count("lost outside payments charged");
         Ok(())
+    }
+}
+
+async fn undecided(stage: &Stage, node: usize) -> Result<Vec<Payment>> {
+    match stage.must(node, Request::Undecided { after: None }).await? {
+        Reply::Pending(payments, _) => Ok(payments),
+        _ => unreachable!("it lists payments"),
     }
 }
 
@@ -126,10 +146,7 @@ pub async fn decide_last(stage: &Stage, process: Process) -> Result<()> {
 /// Once the restore is finished.
 pub async fn decide_all(stage: &Stage, process: Process) -> Result<()> {
     let Process::Node(node) = process else { return Ok(()) };
-    let list = async || match stage.must(node, Request::Undecided { after: None }).await? {
-        Reply::Pending(payments, _) => anyhow::Ok(payments),
-        _ => unreachable!("it lists payments"),
-    };
+    let list = async || undecided(stage, node).await;
     let count =
         async || anyhow::Ok(reply!(Status, stage.must(node, Request::Status).await?).undecided_payments);
     let (before, payments, after) = (count().await?, list().await?, count().await?);

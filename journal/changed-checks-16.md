@@ -1,0 +1,11 @@
+# Changed checks, part 16
+
+Second readers who had written none of these read them, and ran nothing.
+
+| Change | Verdict | What followed |
+|---|---|---|
+| `lost-credit-takes-new-stream-money-as-its-own` takes only the refusal that says to ask the payer, and then demands the whole total | Stricter. It mends 55930b75, which took any refusal | |
+| `stream-with-lost-middle-cannot-be-credited --backed`, and `cancel-ends-undecided-local-repeat --no-quote` | Stricter. They bring back what 55930b75 and 29c1ea05 dropped | That the first credit suffices is not demanded with `--backed`. It is the open `new-stream-receipt-takes-a-lost-ones-id` |
+| Three scripts [lose a payout's answer for certain](bugs/paused-hub-may-get-no-payout.md) | Weaker in two. One no longer gave two accounts the same key, and one no longer waited for the debit | Both are back, as the reader asked |
+| A charged repeat to the node's own pointer must arrive, in the random world | Weaker. It charged again with no fault, and took the payer's word | It charges again only after a fault, and compares the receipt, as the reader asked |
+| Three scripts let a cancelled lost local payment fail by the operator's steps | Weaker. They ignored the cancel's answer | The cancel must fail the payment, or get 429 and leave it pending, as the reader asked. A control demands the failure at once |
