@@ -39,6 +39,8 @@ pub(in crate::payments) struct Sample {
     probes: u8,
     /// By how much, in all, those with money were too small.
     lacked: Total,
+    /// A packet that was smaller by this has brought just the same, so a connector rounds to a larger unit.
+    plateau: Total,
     /// What the receiver would still take, by its last reply.
     pub(super) room: Option<Amount>,
 }
@@ -56,6 +58,18 @@ impl Sample {
             (larger.value - self.value).share(due - self.arrived, larger.arrived - self.arrived, Round::Up)
         };
         is_between.then(|| self.value + more())
+    }
+
+    /// The value to try next, if a connector has rounded away the change since the `earlier` packet. A rate would only
+    /// repeat that change.
+    fn past_rounding(self, earlier: Self, due: Total, is_probe: bool) -> Option<Total> {
+        if self.arrived < due {
+            // The plateau is narrower than the connector's unit, so a step of its width skips none.
+            (self.plateau > Total::ZERO).then(|| self.value + self.plateau)
+        } else {
+            // It was cut by what the earlier one brought too much, so that is less than the unit.
+            (is_probe && self.arrived == earlier.arrived && self.value < earlier.value).then_some(self.value)
+        }
     }
 }
 
@@ -141,17 +155,18 @@ impl Progress {
         sample.toward(earlier, due.total())
     }
 
-    /// Estimates the cost again, from what the attempt brought or would have brought.
-    fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet, earlier: Sample) {
-        let between = self.rest_between(Sample::of(attempt, reply), earlier);
-        let principal = self.principal();
+    /// Estimates the cost again, from what a packet brought or would have brought.
+    fn learn_rate(&mut self, sample: Sample, earlier: Sample) {
+        let between = self.rest_between(sample, earlier);
+        let (principal, is_probe) = (self.principal(), self.needs_rate());
         let (Some(wanted), Some(outside)) = (self.goal(), &mut self.outside) else { return };
         let due = outside.in_own_units(wanted.saturating_sub(self.payment.delivered)).total();
-        let (value, arrived) = (attempt.value.total(), Amount(reply.amount).total());
+        let Sample { value, arrived, .. } = sample;
         // A packet that brings nothing was too small to show the rate.
         let rest = value.scale(due, arrived, Round::Up).unwrap_or(value + value);
         // Through a maker's ladder the line asks too much, and the rate is nearer.
         let rest = between.map_or(rest, |between| between.min(rest));
+        let rest = sample.past_rounding(earlier, due, is_probe).map_or(rest, |past| past.max(rest));
         // The minimum is a rate, which also holds for a bill that takes only a part of the amount.
         let most = self.payment.minimum.filter(|minimum| *minimum > wanted);
         let most = most.map_or(Total::MAX, |minimum| principal.share(wanted, minimum, Round::Up));
@@ -200,10 +215,21 @@ impl Sending {
     pub(super) fn learn_rate(&mut self, attempt: &Attempt, reply: &Packet) {
         let was_last = attempt.end() >= self.progress.expected_cost();
         let Sample { value, arrived, .. } = Sample::of(attempt, reply);
-        let sample = Sample { value, arrived, handed: self.outside().expected.total(), ..self.sample };
+        let is_level = was_last && arrived == self.sample.arrived && self.outside().has_carrier();
+        let plateau = if is_level && value >= self.sample.value {
+            self.sample.plateau + (value - self.sample.value)
+        } else {
+            Total::ZERO
+        };
+        let sample =
+            Sample { value, arrived, plateau, handed: self.outside().expected.total(), ..self.sample };
         let earlier = std::mem::replace(&mut self.sample, sample);
-        self.progress.learn_rate(attempt, reply, earlier);
+        self.progress.learn_rate(sample, earlier);
         let (rest, is_quoted) = (self.progress.unsent(), self.progress.is_quoted());
+        // The receiver's room was worked out from the rate too.
+        if plateau > Total::ZERO && self.sample.room.is_some_and(|room| room.total() > arrived) {
+            self.room = self.room.max((value + plateau).saturating_amount());
+        }
         let outside = self.outside();
         let came_whole = is_quoted && outside.in_billionths(reply.amount) == outside.expected.total();
         let is_rounded = outside.scale.is_some_and(|scale| scale < SCALE) && !came_whole;
