@@ -80,6 +80,8 @@ pub(super) struct Sending {
     pub began_at: Option<Time>,
     /// Of makers' snapshots, since the payment last moved.
     pub fetches: u32,
+    /// The makers that have been asked for their latest price since its last packet left.
+    pub renewed: Vec<NodeId>,
     /// From then on, the payment only tries to close.
     pub give_up_at: Time,
     pub closure: Closure,
@@ -215,6 +217,7 @@ impl Sending {
             hops: 0,
             began_at: None,
             fetches: 0,
+            renewed: Vec::new(),
             give_up_at: Time(0),
             closure: Closure::Unasked,
             has_closed_stream: false,

@@ -58,6 +58,10 @@ impl Payments {
         if host.set_fair_limit(cx, &mut sending.progress, &plan)? {
             return self.send_volley(cx, host, key, sending);
         }
+        if let Err(unpriced) = host.renew_prices(cx, sending, &plan) {
+            sending.proven = proven;
+            return Err(unpriced);
+        }
         let is_proven = proven.is_some_and(|path| path == plan.path);
         if plan.value > Amount::ZERO && !is_proven && host.parts.routes.is_doubtful(cx.now, &plan.path) {
             let (order, corridor) = (&sending.progress.payment.order, sending.progress.corridor());
@@ -77,6 +81,7 @@ impl Payments {
         let is_striped =
             may_stripe && plan.value > Amount::ZERO && plan.value.total() < sending.progress.unsent();
         self.send_piece(cx, host, key, sending, (plan, lowest_fee), is_striped)?;
+        sending.renewed.clear();
 
         if is_striped {
             self.add_stripes(cx, host, key, sending);

@@ -21,6 +21,8 @@ use super::view::Counters;
 const MAX_ROUTE_NODES: usize = 16;
 /// For each link, once for what this node wants and once for what its peers do.
 const SIGNATURES: Budget = Budget::new(400, 400);
+/// Asks for a maker's very latest snapshot. They stay well within what a relay passes on for one peer.
+const LATEST: Budget = Budget::new(50, 50);
 /// A copy with less life than this is not worth handing to a node that has none.
 const WORTH_SENDING: Duration = Duration::from_millis(500);
 /// An ask that brings only a snapshot from before the start is put to the maker itself. For this long after the
@@ -53,6 +55,7 @@ pub(super) struct Exchange {
     pub subscribers: BTreeSet<NodeId>,
     subscriptions: BTreeSet<NodeId>,
     asks: Asks,
+    latest: Budget,
     /// Asks to repeat at `repeat_at`, because their answers were older than this process.
     repeats: Vec<Ask>,
     repeat_at: Option<Time>,
@@ -75,6 +78,7 @@ impl Exchange {
             subscribers,
             subscriptions,
             asks,
+            latest: LATEST,
             repeats,
             repeat_at,
             lost,
@@ -174,6 +178,14 @@ impl Exchange {
             return self.effects.push(Effect::Event(PriceEvent::Arrived { maker }));
         }
         self.ask(now, via, self.better_than_held(now, maker), Waiter::Own);
+    }
+
+    pub fn fetch_latest(&mut self, now: Time, via: &[NodeId]) -> bool {
+        let affords = self.asks.is_open(via) || self.latest.take(now, 1);
+        if affords {
+            self.ask(now, via, Duration::MAX, Waiter::Own);
+        }
+        affords
     }
 
     pub fn deadline(&self) -> Option<Time> {

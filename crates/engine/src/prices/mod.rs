@@ -383,6 +383,11 @@ impl Prices {
         self.exchange.fetch(now.time, via);
     }
 
+    /// As [`Prices::fetch`], but no relay's copy will do. Returns false, and no event follows, if too many have just been made.
+    pub fn fetch_latest(&mut self, now: Now, via: &[NodeId]) -> bool {
+        self.exchange.fetch_latest(now.time, via)
+    }
+
     pub fn replay(&mut self, record: Record) {
         match record {
             Record::Reserved(sequence) => self.maker.sequence.replay(sequence),

@@ -292,6 +292,36 @@ impl Sending {
 }
 
 impl Host<'_> {
+    /// A maker converts at its present price, which a snapshot may trail by seconds, and a connector takes all that comes.
+    /// So each maker is asked again before the last packet, and before the one that shows the rate for it.
+    pub(in crate::payments) fn renew_prices(
+        &mut self,
+        cx: &Context<'_>,
+        sending: &mut Sending,
+        plan: &Plan,
+    ) -> Result<(), Stuck> {
+        let (progress, packet) = (&sending.progress, plan.first_packet().total());
+        let is_carried = progress.outside.as_ref().is_some_and(|outside| outside.has_carrier());
+        let is_near_goal =
+            progress.goal().is_some() && packet > Total::ZERO && progress.unsent() <= packet + packet;
+        if !(is_carried && is_near_goal && progress.doubt() == Total::ZERO) {
+            return Ok(());
+        }
+        for (maker, ..) in plan.swaps(progress.exit().1) {
+            if sending.renewed.contains(&maker) {
+                continue;
+            }
+            sending.renewed.push(maker);
+            let before = plan.path.steps.iter().map(|step| step.node).take_while(|node| *node != maker);
+            if self.parts.prices.fetch_latest(cx.now, &Vec::from_iter(before.chain([maker]))) {
+                // The payment has a route, so this is no wandering.
+                sending.fetches = 0;
+                return Err(Stuck::Unpriced(maker, plan.path.clone()));
+            }
+        }
+        Ok(())
+    }
+
     /// The rate was learnt on one route, at one price. On a cheaper one the same value would bring too much, so the last
     /// packet is planned for what must reach the last node.
     pub(in crate::payments) fn plan_no_surplus(
