@@ -11,12 +11,12 @@ class Desk:
         self.maker, self.hub = self.way.maker, net.hubs[0]
         self.hedges = 0
 
-    def read(self, field: str) -> Decimal:
-        (it,) = (it for it in self.maker.get("/v1/prices")["risk"]["positions"] if it["asset"] == "EUR")
+    def read(self, field: str, asset: str = "EUR") -> Decimal:
+        (it,) = (it for it in self.maker.get("/v1/prices")["risk"]["positions"] if it["asset"] == asset)
         return Decimal(it[field])
 
-    def position(self) -> int:
-        return round(self.read("long") - self.read("short"))
+    def position(self, asset: str = "EUR") -> int:
+        return round(self.read("long", asset) - self.read("short", asset))
 
     def takes(self, euros: int) -> bool:
         """Whether the maker buys so many, or below zero sells about so many."""

@@ -18,7 +18,7 @@ use crate::gate::Held;
 use crate::link::{LinkId, Links};
 use crate::node::Node;
 use crate::prices::{self, Port, PriceEvent};
-use crate::prices::{OwnMoney, Rebalanced};
+use crate::prices::{Early, OwnMoney, Rebalanced};
 use crate::routes::{Conversions, Offer, Profile, Routes};
 use crate::settings::{Limits, Settings};
 use crate::store::Record;
@@ -128,13 +128,19 @@ impl Node {
                 );
             }
             let (totals, amount) = (self.funding.outside_totals(method), change.unsigned_abs());
+            let returned = payout.filter(|_| change > 0);
             let worked_off =
-                match payout.filter(|_| change > 0).and_then(|key| Rebalanced::take(cx, key, method, amount))
-                {
-                    Some(done) => self.prices.undo_own_money(method, Total(amount), done),
+                match returned.and_then(|key| Some((key, Rebalanced::take(cx, key, method, amount)?))) {
+                    Some((key, done)) => {
+                        let moved = self.prices.undo_own_money(method, Total(amount), done);
+                        self.undo_early(cx, method.asset(), key, moved + done.worked_off);
+                        moved
+                    }
                     None => {
                         let done = self.prices.note_own_money(OwnMoney { method, change, at, totals });
-                        payout.filter(|_| change < 0).inspect(|key| done.keep(cx, *key, method, amount));
+                        let withdrawal = payout.filter(|_| change < 0);
+                        withdrawal.inspect(|key| done.keep(cx, *key, method, amount));
+                        self.note_early(cx, method.asset(), withdrawal, Early::of(change, done));
                         done.worked_off
                     }
                 };

@@ -3,6 +3,7 @@
 //! A hedge moves the positions at once. Its money may come to the hubs later, and must then not move them again.
 
 use std::cmp::max_by_key;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallow_money::{Name, Ppm, Round, Signed, Total};
@@ -11,6 +12,7 @@ use utoipa::ToSchema;
 
 use super::Prices;
 use super::desk::Undoable;
+use super::early::Early;
 use super::price::Price;
 use super::risk::{Holding, Positions, Risk, value_of};
 use super::settings::MakerSettings;
@@ -72,14 +74,18 @@ impl NewHedge {
         self.amount.scale(Total(self.price.steps()), Total(Price::STEPS), Round::Down)
     }
 
+    /// What it adds to `asset`, and to the other one.
+    pub(crate) fn sides(&self, unit: Name) -> [(Name, i128); 2] {
+        let sign = if self.side == HedgeSide::Buy { 1 } else { -1 };
+        let [amount, total] =
+            [self.amount, self.total().unwrap_or(Total::MAX)].map(|it| Signed::from(it.min(Total::MAX)).0);
+        [(self.asset, sign * amount), (self.against.unwrap_or(unit), -sign * total)]
+    }
+
     /// The side that the maker gets.
     pub(crate) fn bought(&self, unit: Name) -> (Name, Total) {
-        match self.side {
-            HedgeSide::Buy => (self.asset, self.amount),
-            HedgeSide::Sell => {
-                (self.against.unwrap_or(unit), self.total().unwrap_or(Total::MAX).min(Total::MAX))
-            }
-        }
+        let (asset, change) = self.sides(unit)[usize::from(self.side == HedgeSide::Sell)];
+        (asset, Total(change.unsigned_abs()))
     }
 }
 
@@ -95,10 +101,17 @@ impl Hedge {
 }
 
 impl Prices {
-    /// The next [`Prices::poll`] journals it. `ahead` is its money that has moved the asset's position already.
-    pub fn hedge(&mut self, at: WallTime, new: NewHedge, ahead: Signed) -> Result<Hedge, String> {
+    /// The next [`Prices::poll`] journals it. `ahead` is its money that has moved the asset's position since its warning.
+    /// `early` is what has moved of each [side](NewHedge::sides) while it waited for approval.
+    pub(crate) fn hedge(
+        &mut self,
+        at: WallTime,
+        new: NewHedge,
+        ahead: Signed,
+        early: [Early; 2],
+    ) -> Result<Hedge, String> {
         let settings = self.maker.settings.as_ref().ok_or("this node is not a maker")?;
-        let hedge = self.maker.risk.hedge(settings, at, new, ahead)?;
+        let hedge = self.maker.risk.hedge(settings, at, new, ahead, early)?;
         self.maker.reprice_at_once();
         Ok(hedge)
     }
@@ -181,7 +194,7 @@ impl Positions {
 }
 
 /// As much of `amount` as lies between zero and `end`.
-fn up_to(amount: i128, end: i128) -> i128 {
+pub(super) fn up_to(amount: i128, end: i128) -> i128 {
     amount.clamp(end.min(0), end.max(0))
 }
 
@@ -192,10 +205,10 @@ impl Risk {
         at: WallTime,
         new: NewHedge,
         ahead: Signed,
+        early: [Early; 2],
     ) -> Result<Hedge, String> {
-        let total = new.total();
-        let NewHedge { key, side, amount, asset, price, against, settled, force } = new;
-        let against = against.unwrap_or(settings.unit);
+        let (total, [(asset, change), (against, against_change)]) = (new.total(), new.sides(settings.unit));
+        let NewHedge { key, side, amount, price, settled, force, .. } = new;
         if asset == against {
             return Err(format!("{asset} cannot be hedged against itself: name another asset as `against`"));
         }
@@ -204,8 +217,6 @@ impl Risk {
         let total = total
             .filter(|total| *total > Total::ZERO && amount.max(*total) <= MAX_AMOUNT)
             .ok_or_else(|| format!("each side of a hedge must be above zero, and at most {MAX_AMOUNT}"))?;
-        let sign = if side == HedgeSide::Buy { 1 } else { -1 };
-        let [change, against_change] = [sign * Signed::from(amount).0, -sign * Signed::from(total).0];
 
         if let Some(mid) = mark.per(against_mark).filter(|mid| !force && !price.is_within(LIKELY, *mid)) {
             return Err(format!(
@@ -213,15 +224,33 @@ impl Risk {
             ));
         }
         let gain = value_of(change, mark) + value_of(against_change, against_mark);
-        let change = change - up_to(ahead.0, change);
+        let change = change - up_to(up_to(ahead.0 - early[0].worked_off, ahead.0), change);
 
-        let mut positions = self.positions.clone();
+        let (mut positions, mut cover) = (self.positions.clone(), self.cover.clone());
+        // It counts as if it had come first, and its early money after it.
+        let early = BTreeMap::from([(asset, early[0]), (against, early[1])]);
+        for (asset, early) in &early {
+            positions.assets.entry(*asset).and_modify(|held| held.shift(-early.worked_off));
+        }
         let unit = positions.unit.unwrap_or(settings.unit);
         let counts = (!settled).then(|| positions.count(unit, [(asset, change), (against, against_change)]));
         for (asset, recounts) in counts.into_iter().flatten() {
             let change: i128 = recounts.iter().map(|(old, new)| new - old).sum();
             // A unit that is not traded has no position.
             let Some(held) = positions.assets.get_mut(&asset) else { continue };
+            recounts.into_iter().for_each(|it| positions.desk.revise(asset, it));
+            let early = early[&asset];
+            let delivered = if early.total() == 0 {
+                early
+            } else {
+                early.part(positions.desk.deliver(asset, early.total()))
+            };
+            let change = change - delivered.worked_off;
+            held.shift(change + early.worked_off);
+            if delivered.spare != 0 {
+                let (deposits, withdrawals) = cover.entry(asset).or_default();
+                if delivered.spare > 0 { deposits } else { withdrawals }.use_spare(delivered.spare.abs());
+            }
             let (position, limit) = (self.position(asset), settings.position_limit(asset));
             if !force && (position + change).unsigned_abs() > limit.0.max(position.unsigned_abs()) {
                 return Err(format!(
@@ -230,14 +259,13 @@ impl Risk {
                     Signed(position + change)
                 ));
             }
-            held.shift(change);
-            recounts.into_iter().for_each(|it| positions.desk.revise(asset, it));
         }
         // The next repricing finds the gain, as it finds a swap's spread, and so the loss budget counts it.
         let valued = if positions.assets.contains_key(&asset) { asset } else { against };
         positions.assets.entry(valued).or_default().value -= gain;
         positions.made().into_iter().for_each(|made| made.hedging += Signed(gain));
-        (self.positions, self.unsaved) = (positions, true);
+        self.is_cover_unsaved |= cover != self.cover;
+        (self.positions, self.cover, self.unsaved) = (positions, cover, true);
         Ok(Hedge { key, at, side, amount, asset, price, against, total, settled, gain: Signed(gain), unit })
     }
 
@@ -307,7 +335,7 @@ mod tests {
                         settled: false,
                         force: true,
                     };
-                    risk.hedge(&settings, WallTime(1), new, Signed::ZERO).unwrap();
+                    risk.hedge(&settings, WallTime(1), new, Signed::ZERO, Default::default()).unwrap();
                 }
             }
         }

@@ -129,6 +129,12 @@ impl Cover {
         self.worked_off = self.worked_off.saturating_add(worked_off);
     }
 
+    /// So much of the spare money has turned out to deliver a hedge.
+    pub(super) fn use_spare(&mut self, amount: i128) {
+        self.spare = (self.spare - amount).max(0);
+        self.worked_off = self.worked_off.saturating_add(amount);
+    }
+
     /// How much of the work is undone if the latest `amount` of the money was a customer's.
     fn undone_by(self, amount: i128) -> i128 {
         amount.saturating_sub(self.spare).min(self.worked_off).max(0)

@@ -1,7 +1,8 @@
 use super::*;
 use crate::business::{Standing, Totals};
 use crate::prices::{
-    Desk, Hedge, HedgeSide, Made, OpenTrade, Price, Rebalanced, Trade, Trades, Undoable, Valuation,
+    Desk, Early, EarlyMove, EarlyMoves, Hedge, HedgeSide, Made, OpenTrade, Price, Rebalanced, Trade, Trades,
+    Undoable, Valuation,
 };
 
 layout!(
@@ -23,6 +24,24 @@ layout!(
         before: i128,
         mirror: i128,
         counted: i128,
+    }
+);
+layout!(
+    struct EarlyMoves {
+        moves: Vec<EarlyMove>,
+    }
+);
+layout!(
+    struct EarlyMove {
+        hedges: Vec<[u8; 16]>,
+        payout: Option<[u8; 16]>,
+        money: Early,
+    }
+);
+layout!(
+    struct Early {
+        worked_off: i128,
+        spare: i128,
     }
 );
 layout!(
