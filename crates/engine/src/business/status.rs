@@ -122,6 +122,12 @@ impl SignedStatus {
 }
 
 impl Disbursement {
+    /// For the keys under which a restore may have lost its taking. If there are several, the operator decides.
+    pub(crate) fn keep_for(&mut self, keys: &[String]) {
+        self.key = keys.first().filter(|_| keys.len() == 1).cloned();
+        self.screened |= keys.len() > 1 && self.state == RemittanceState::Waiting;
+    }
+
     pub(crate) fn waiting(at: WallTime, screened: bool) -> Self {
         Self {
             state: RemittanceState::Waiting,

@@ -64,15 +64,32 @@ impl Node {
                 Ok(Some(Reply::Reviews(self.accounts.reviews.page_to_pay_out(account, after, limit))))
             }
             Remit::Take { id, key, amount } => {
-                let answer = self.take(cx, (account, id), key, amount).map(shown);
-                self.await_disk_if_noted(cx, ticket, answer)
+                let answer = self.take(cx, (account, id), key.clone(), amount).map(shown);
+                self.note_if_unmade(cx, ticket, (account, id), Some(key), answer)
             }
-            Remit::PaidOut { id, reference } => self.note_paid_out(cx, (account, id), reference).map(shown),
+            Remit::PaidOut { id, reference } => {
+                let answer = self.note_paid_out(cx, (account, id), reference).map(shown);
+                self.note_if_unmade(cx, ticket, (account, id), None, answer)
+            }
             Remit::Return { id, reason, way, seen, wait } => {
                 let answer = self.give_back(cx, ticket, (account, id), (reason, seen), way, wait);
-                self.await_disk_if_noted(cx, ticket, answer)
+                self.await_disk_if_noted(cx, ticket, answer, false)
             }
         }
+    }
+
+    /// For a take under `key`, or else a paid-out.
+    fn note_if_unmade(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        (account, id): (Name, Id),
+        key: Option<String>,
+        answer: Result<Option<Reply>, Refusal>,
+    ) -> Result<Option<Reply>, Refusal> {
+        let is_noted = matches!(answer, Err(Refusal::NotFound(_)))
+            && self.with_payments(|payments, host| payments.note_unmade(cx, host, (account, id), key))?;
+        self.await_disk_if_noted(cx, ticket, answer, is_noted)
     }
 
     fn await_disk_if_noted(
@@ -80,9 +97,10 @@ impl Node {
         cx: &mut Context<'_>,
         ticket: Ticket,
         answer: Result<Option<Reply>, Refusal>,
+        is_noted: bool,
     ) -> Result<Option<Reply>, Refusal> {
         match answer {
-            Err(refusal) if refusal == AWAITS_FINISH && ticket != Ticket::APPROVED => {
+            Err(refusal) if (is_noted || refusal == AWAITS_FINISH) && ticket != Ticket::APPROVED => {
                 self.gate.reply(cx, ticket, Err(refusal));
                 Ok(None)
             }

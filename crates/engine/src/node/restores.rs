@@ -191,9 +191,8 @@ impl Node {
             let payout = review.payout.as_mut()?;
             payout.screened |= !keys.is_empty() && self.payments.aftermath.is_asked_back(old.id.bytes);
             if payout.key.is_none() {
-                payout.key = keys.first().filter(|_| keys.len() == 1).cloned();
-                let is_unknown = keys.len() > 1 || may_lack_returns;
-                payout.screened |= is_unknown && payout.state == RemittanceState::Waiting;
+                payout.keep_for(keys);
+                payout.screened |= may_lack_returns && payout.state == RemittanceState::Waiting;
             }
             (review != *old).then_some(review)
         };

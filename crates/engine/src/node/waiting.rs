@@ -151,6 +151,7 @@ impl Node {
             Request::Business(request) => self.list_business_needs(cx, needs, request),
             Request::Remit(account, Remit::Refresh(key)) => needs.keyed(cx, &["sent"], *account, key),
             Request::Remit(account, Remit::Take { id, .. } | Remit::PaidOut { id, .. }) => {
+                self.payments.unmade_row(*account, *id).inspect(|row| _ = needs.row(cx, *row));
                 needs.review(cx, *account, *id)
             }
             Request::Remit(account, Remit::Return { id, .. }) => needs.return_of(cx, *account, *id),

@@ -69,6 +69,7 @@ mod tries;
 mod turned_away;
 mod unclaimed;
 mod undecided;
+mod unmade;
 mod unsettled;
 mod untold;
 mod volley;

@@ -115,6 +115,11 @@ impl Payments {
         if may_be_credited {
             needs.refundable(cx, to.account, Id { bytes: key });
         }
+        let may_be_claimed =
+            may_be_credited && sender_of(destination) == Some(self.secrets.preparer.own_key());
+        if may_be_claimed {
+            self.unmade_row(to.account, Id { bytes: key }).inspect(|row| _ = needs.row(cx, *row));
+        }
         check_at_hand(&needs)?;
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);
         let declined = || Reject::new(Code::F99_APPLICATION_ERROR, "", "");
@@ -256,6 +261,9 @@ impl Payments {
                     let is_own_try = in_series.is_some_and(|(_, from)| self.may_repeat_own_try(cx, from));
                     if is_withheld && verdict == Verdict::Taken && (is_doubted || is_own_try) {
                         host.screen_payout(cx, to.account, Id { bytes: key });
+                    }
+                    if is_withheld && may_be_claimed {
+                        self.keep_for_claims(cx, host, to.account, Id { bytes: key });
                     }
                 }
             }
