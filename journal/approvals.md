@@ -41,7 +41,7 @@ lowered meanwhile, a review that has grown and a peer with another key, with no 
 | A fee that is paid to one's own account; a route to it; an overdraft; reopening a closed account | Each takes two |
 | Opening a customer's account, and keeping its token. The first version let one person do that, since a new account is empty. A tester then spent the customer's 5,000 USD | Opening takes two, and the customer can give only a hash |
 | Adding a row to a payroll after its approver has seen the total | A file's id names its last row |
-| A restore brings back a request that was rejected | A start that accepts a loss cancels all that wait |
+| A restore brings back a request that was rejected | A start that accepts a loss cancels all that wait. Those that move a node's money are only unlisted until the finish, so that [a lost approval can be repeated](bugs/lost-approval-reads-as-cancelled.md) |
 
 A payment counts against the allowance even if it fails. A repeat under its key does not, and nor does what was approved. ILP packets with an operator's token are refused. A file of settings waits whole if one entry takes two.
 

@@ -82,7 +82,8 @@ impl Hub {
 
     pub(crate) fn start_operator(&mut self, cx: &mut Context<'_>) {
         self.find_operator(cx);
-        self.ledger.oversight.start(cx);
+        // Its operator repeats the orders themselves, since a repeated withdrawal must say that it is one.
+        self.ledger.oversight.start(cx, |_| false);
         self.ledger.oversight.set_admin(cx, Some(self.admin()));
         if !self.ledger.has_imported_keys() {
             self.to_import = self.ledger.accounts().map(|(key, account)| (*key, account.lines)).collect();

@@ -79,6 +79,8 @@ pub(crate) enum Record {
     HasRejected,
     /// A row, and its file.
     ApprovedIn(Name, Name),
+    /// See [`Oversight::start`].
+    Inherited(Name, bool),
 }
 
 /// What has become of an idempotency key whose request the host has not carried out.
@@ -107,10 +109,9 @@ impl Pass {
 impl Record {
     fn to_bytes(&self) -> Vec<u8> {
         // Each has the first version that knew it, so that a hub's older standby reads all that it can.
-        let version = if matches!(self, Self::Revoked(_) | Self::HasRejected | Self::ApprovedIn(..)) {
-            VERSION
-        } else {
-            1
+        let version = match self {
+            Self::Revoked(_) | Self::HasRejected | Self::ApprovedIn(..) | Self::Inherited(..) => VERSION,
+            _ => 1,
         };
         encode(&(version, self))
     }
@@ -161,18 +162,42 @@ impl<K: Keeper> Oversight<K> {
         if self.admin != admin {
             self.write(cx, Record::Admin(admin));
         }
-        let is_former = |it: &Waiting| matches!(it.caller, Caller::Admin(hash) if Some(hash) != admin);
+        // A restore often begins with a new admin token.
+        let inherited = self.waiting.inherited().clone();
+        let is_former = |it: &Waiting| it.is_of_former_admin(admin) && !inherited.contains(&it.id);
         self.cancel(cx, |it| is_former(it) && it.cleared_by.is_none());
     }
 
-    /// Books that were lost may have decided on what waits in these.
-    pub fn start(&mut self, cx: &mut Context<'_>) {
+    /// Books that were lost may have decided on what waits in these, so a restore cancels it all. If the approval of a
+    /// request `moves_money`, its repeat must book that. So such a one is inherited: it keeps its id and its key until the
+    /// restore is finished, but no approver is asked about it.
+    pub fn start(&mut self, cx: &mut Context<'_>, moves_money: impl Fn(&[u8]) -> bool) {
         if cx.journal.has_accepted_loss() {
-            self.cancel(cx, |_| true);
+            self.cancel(cx, |it| {
+                it.cleared_by.is_some() || !it.kept().is_some_and(|it| moves_money(it.request))
+            });
+            for id in Vec::from_iter(self.waiting.iter().map(|it| it.id)) {
+                self.write(cx, Record::Inherited(id, true));
+            }
             if self.policy.is_some() {
                 self.note_key_use(cx, "restore");
             }
         }
+    }
+
+    /// An inherited request that is made again is wanted still, and so waits as any other. Returns whether it waits.
+    pub fn note_repeat(&mut self, cx: &mut Context<'_>, id: Name) -> bool {
+        if self.waiting.inherited().contains(&id) {
+            self.write(cx, Record::Inherited(id, false));
+            if self
+                .waiting
+                .get(id)
+                .is_some_and(|it| it.is_of_former_admin(self.admin) && it.cleared_by.is_none())
+            {
+                self.give_up(cx, &[id], ApprovalState::Cancelled);
+            }
+        }
+        self.waiting.get(id).is_some()
     }
 
     /// The way out when no approver is left.
@@ -266,8 +291,9 @@ impl<K: Keeper> Oversight<K> {
         };
         // A repeat gets the id of the first, even if the allowance has room by now.
         let deed = deed();
-        if let Some(first) = self.waiting.with_identity(identity(caller, &meaning, deed.as_ref())) {
-            return Err(Refusal::Waits(first.id));
+        let first = self.waiting.with_identity(identity(caller, &meaning, deed.as_ref())).map(|it| it.id);
+        if let Some(id) = first.filter(|id| self.note_repeat(cx, *id)) {
+            return Err(Refusal::Waits(id));
         }
         if counted.is_some_and(|(purse, asset, amount)| amount <= self.left(cx, purse, asset)) {
             return Ok(Pass(counted));
@@ -345,6 +371,13 @@ impl<K: Keeper> Oversight<K> {
     pub fn expire(&mut self, cx: &mut Context<'_>) {
         for id in Vec::from_iter(self.waiting.expired(cx.now.wall)) {
             self.end(cx, id, ApprovalState::Expired, None);
+        }
+        if !self.waiting.inherited().is_empty() && !cx.journal.is_restoring() {
+            let inherited = self.waiting.inherited().clone();
+            self.cancel(cx, |it| inherited.contains(&it.id) && it.cleared_by.is_none());
+            for id in self.waiting.inherited().clone() {
+                self.write(cx, Record::Inherited(id, false));
+            }
         }
     }
 
@@ -450,7 +483,8 @@ impl<K: Keeper> Oversight<K> {
             Record::Waits(waiting) => self.waiting.insert(*waiting),
             Record::Cleared(id, cleared_by) => self.waiting.clear(id, cleared_by),
             Record::ApprovedIn(id, file) => self.waiting.note_approved_in(id, file),
-            Record::Ended(id) => _ = self.waiting.remove(id),
+            Record::Inherited(id, is_inherited) => self.waiting.set_inherited(id, is_inherited),
+            Record::Ended(id) => self.waiting.end(id),
             Record::Notice(notice) => {
                 self.recent.push_front(notice);
                 self.recent.truncate(MAX_RECENT);
@@ -497,6 +531,7 @@ impl<K: Keeper> Oversight<K> {
             .chain(self.recent.iter().rev().cloned().map(Record::Notice))
             .chain(self.waiting.iter().map(|it| Record::Waits(it.clone().into())))
             .chain(self.waiting.approved_in().iter().map(|(id, file)| Record::ApprovedIn(*id, *file)))
+            .chain(self.waiting.inherited().iter().map(|id| Record::Inherited(*id, true)))
             .map(|record| record.to_bytes())
     }
 }

@@ -1,12 +1,12 @@
 //! The requests that wait, and the ways to find one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallow_money::{Name, Total};
-use tallow_wire::{WallTime, encode, encoded_length, sha256};
+use tallow_wire::{TokenHash, WallTime, encode, encoded_length, sha256};
 
 use crate::legible::legible;
 use crate::{Approval, ApprovalState, Caller, Meaning, Request};
@@ -49,12 +49,14 @@ pub struct Kept<'a> {
 /// and join no others. So no id ever stands for a row that it did not stand for when it was shown.
 type Group = (Option<Name>, String, Option<Name>);
 
-/// All but the first two follow from them.
+/// All but the first three follow from them.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct Table {
     by_id: BTreeMap<Name, Waiting>,
     /// The id under which a row was last approved. It waits for its turn, or for another approval.
     approved_in: BTreeMap<Name, Name>,
+    /// Those that came with a restore, and wait only for the repeat of a lost decision.
+    inherited: BTreeSet<Name>,
     by_identity: BTreeMap<[u8; 32], Name>,
     /// How many each token has, and their bytes.
     usage: BTreeMap<Option<Name>, (usize, usize)>,
@@ -84,6 +86,10 @@ impl Waiting {
             return None;
         };
         Some(Kept { id, caller, at, meaning, request })
+    }
+
+    pub fn is_of_former_admin(&self, admin: Option<TokenHash>) -> bool {
+        matches!(self.caller, Caller::Admin(hash) if Some(hash) != admin)
     }
 
     /// That of the file which ends with this row.
@@ -134,6 +140,14 @@ impl Table {
         &self.approved_in
     }
 
+    pub fn inherited(&self) -> &BTreeSet<Name> {
+        &self.inherited
+    }
+
+    pub fn set_inherited(&mut self, id: Name, is_inherited: bool) {
+        _ = if is_inherited { self.inherited.insert(id) } else { self.inherited.remove(&id) };
+    }
+
     pub fn get(&self, id: Name) -> Option<&Waiting> {
         self.by_id.get(&id)
     }
@@ -167,7 +181,9 @@ impl Table {
 
     pub fn undecided(&self, now: WallTime) -> usize {
         let cleared: usize = self.cleared.values().map(BTreeMap::len).sum();
-        (self.by_id.len() - cleared).saturating_sub(self.expired(now).count())
+        let unlisted = self.inherited.iter().filter(|id| self.by_id[id].cleared_by.is_none()).count();
+        let expired = self.expired(now).filter(|id| !self.inherited.contains(id)).count();
+        (self.by_id.len() - cleared).saturating_sub(unlisted + expired)
     }
 
     pub fn queues(&self) -> impl Iterator<Item = &str> {
@@ -181,15 +197,15 @@ impl Table {
     /// Oldest first. A file of several rows is one entry, in the place of its last.
     pub fn listed(&self, after: Option<Name>) -> impl Iterator<Item = Approval> {
         let after = after.map(|id| last_row_of(id).unwrap_or(id));
-        self.after(after).filter(|it| it.cleared_by.is_none()).filter_map(|it| {
-            match self.group(it).map(|file| &self.files[&file]) {
+        self.after(after).filter(|it| it.cleared_by.is_none() && !self.inherited.contains(&it.id)).filter_map(
+            |it| match self.group(it).map(|file| &self.files[&file]) {
                 Some(rows) if rows.len() > 1 => {
                     let is_last = rows.keys().next_back() == Some(&it.number);
                     is_last.then(|| self.file(it.file_id()))?
                 }
                 _ => Some(it.shown()),
-            }
-        })
+            },
+        )
     }
 
     /// Those of the file with this id, in order.
@@ -244,7 +260,12 @@ impl Table {
         regrouped.into_iter().for_each(|row| self.insert(row));
     }
 
-    pub fn remove(&mut self, id: Name) -> Option<Waiting> {
+    pub fn end(&mut self, id: Name) {
+        self.inherited.remove(&id);
+        self.remove(id);
+    }
+
+    fn remove(&mut self, id: Name) -> Option<Waiting> {
         let waiting = self.by_id.remove(&id)?;
         let token = waiting.caller.name();
         self.by_identity.remove(&waiting.identity());

@@ -40,6 +40,25 @@ impl Request {
         Some((key, entry_key(kind, account, key)))
     }
 
+    /// For one that can wait for approval. The others change settings.
+    pub(super) fn moves_money(&self) -> bool {
+        self.key().is_some()
+            || matches!(
+                self,
+                Self::Abandon { .. }
+                    | Self::SettlePacket { .. }
+                    | Self::WriteOff { .. }
+                    | Self::Remit(_, Remit::Return { .. })
+                    | Self::Business(
+                        Business::Refund { .. }
+                            | Business::Release { .. }
+                            | Business::Return { .. }
+                            | Business::Reverse { .. }
+                            | Business::Accept { .. }
+                    )
+            )
+    }
+
     /// For one that has a key. A repeat takes the same role as its first.
     fn role(&self) -> Role {
         match self {
@@ -176,11 +195,11 @@ impl Node {
         let kept = self.oversight.request(id).expect("it waits");
         let (at, first) = (kept.at, Request::from_stored(kept.request));
         if let Some(key) = request.key().map(|(key, _)| key.to_owned()) {
-            return Err(if Self::repeats(cx, request, first) {
-                Refusal::Waits(id)
-            } else {
-                Refusal::KeyReused(key)
-            });
+            if !Self::repeats(cx, request.clone(), first) {
+                return Err(Refusal::KeyReused(key));
+            }
+            let waits = self.oversight.note_repeat(cx, id);
+            return if waits { Err(Refusal::Waits(id)) } else { self.take_in(cx, ticket, caller, request) };
         }
         let order = first.order().expect("only a payment waits under a payment's key").clone();
         match request {

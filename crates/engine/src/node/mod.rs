@@ -548,7 +548,7 @@ impl Machine for Node {
         self.funding.start(cx, self.key);
         self.accounts.start(&self.settings.accounts);
         self.accounts.budgets.start();
-        self.oversight.start(cx);
+        self.oversight.start(cx, |request| Request::from_stored(request).moves_money());
         self.oversight.set_admin(cx, self.api_tokens.and_then(|it| it.admin));
         self.gate.pass(Output::Tokens(self.tokens()));
         self.gate.pass(Output::Preparer(self.payments.preparer()));

@@ -183,6 +183,7 @@ impl Node {
 
     pub(super) fn finish_restore(&mut self, cx: &mut Context<'_>) {
         let Some(takers) = self.payments.aftermath.finish(cx) else { return };
+        self.oversight.expire(cx);
         self.payments.lost_statuses.seek();
         // Its sender may hide a return, and knows no status of a payment that names no payee.
         let may_lack_returns = self.payments.aftermath.may_lack_exits();
