@@ -71,7 +71,7 @@ impl Node {
     }
 
     /// An order that was turned down while it waited may repeat one that has arrived. Returns whether it became a payment
-    /// that asks.
+    /// that asks its receiver, or the operator if it goes to this node.
     pub(super) fn ask_if_lost(
         &mut self,
         cx: &mut Context<'_>,
@@ -80,10 +80,12 @@ impl Node {
         is_rejected: bool,
     ) -> bool {
         let mut question = PreparedOrder::from(order.clone());
-        (question.purpose, question.is_rejected) = (Purpose::Lost, is_rejected);
+        (question.purpose, question.is_turned_down, question.is_rejected) =
+            (Purpose::Lost, true, is_rejected);
         self.payments.aftermath.asked_at = Some(asked_at);
-        let asks = self.payments.aftermath.expects_repeats(cx.now.wall)
-            && order.to.address().is_some_and(|to| to.node != self.id)
+        let aftermath = &self.payments.aftermath;
+        let asks = aftermath.expects_repeats(cx.now.wall)
+            && order.to.address().is_some_and(|to| to.node != self.id || aftermath.was_asked_before_finish())
             && self
                 .with_payments(|payments, host| {
                     payments.pay(cx, host, Ticket::APPROVED, question, None, Duration::ZERO)

@@ -75,7 +75,7 @@ impl Payments {
         if is_new { Err(Refusal::Invalid(cause.into())) } else { Ok(()) }
     }
 
-    /// For a new payment whose quote is gone. To ask this node would only use up its key.
+    /// For a new payment whose quote is gone, or that was turned down while it waited for approval. To ask this node would only use up its key.
     pub(super) fn hold_if_at_home(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
         if sending.progress.payment.order.to.address().is_some_and(|to| to.node == self.secrets.home) {
             self.undecided.insert(sending.leave_to_operator(cx));

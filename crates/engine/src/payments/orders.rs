@@ -40,7 +40,17 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
-        PreparedOrder { order, key, sealing, is_remainder, is_refund, purpose, is_rejected, .. }: PreparedOrder,
+        PreparedOrder {
+            order,
+            key,
+            sealing,
+            is_remainder,
+            is_refund,
+            purpose,
+            is_turned_down,
+            is_rejected,
+            ..
+        }: PreparedOrder,
         details: Option<StreamDetails>,
         wait: Duration,
     ) -> Result<(), Refusal> {
@@ -108,6 +118,9 @@ impl Payments {
         self.allow_for_repeat(cx, host, &mut sending, purpose);
         if let Some(cause) = only_asks {
             sending.only_ask(cx, cause);
+            if is_turned_down {
+                self.hold_if_at_home(cx, &mut sending);
+            }
         } else if self.may_only_ask(cx, &sending.progress.payment.order) {
             sending.ask_only(cx);
             self.hold_if_at_home(cx, &mut sending);

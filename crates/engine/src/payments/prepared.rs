@@ -53,6 +53,8 @@ pub struct PreparedOrder {
     pub(crate) purpose: Purpose,
     /// The file that it is a row of, if its key does not say.
     pub(crate) file: Option<Id>,
+    /// It was rejected or taken back while it waited for approval.
+    pub(crate) is_turned_down: bool,
     /// An approver has turned it down.
     pub(crate) is_rejected: bool,
 }
@@ -157,6 +159,7 @@ impl From<Order> for PreparedOrder {
             token: None,
             purpose: Purpose::Plain,
             file: None,
+            is_turned_down: false,
             is_rejected: false,
         }
     }
