@@ -190,3 +190,23 @@ Two more rules were built and dropped:
 - No asking back for bundles while only shares are paid in a draining account left a lane dry for 3.7 s in `f1_a_short_node_splits_its_money_fairly_and_no_lane_stalls`.
 
 Seen and not mended, on operators' 1008: savings are paid up to 2.4 s after they were shared, when other lanes ask. And an idle lender can be given its packet back and asked for it again every 400 ms.
+
+## Savings paid out of step
+
+`scale/loans-skew-short-accounts --core`, which is seed 802 with default limits, gives 0.981 at 29c1ea05 and **0.867** at 990fa8e7. Funding and the meter are the same in both.
+994c1895 made a closing longer, and probably moved the run. That was not bisected.
+
+One lane of 322 makes the miss: without its account the index is 0.990. The account is in INR and has five lanes, and the shortage lasts from 10 to 40 s.
+
+| Time, s | Lane 0 | The other four |
+|---|---|---|
+| To 37.4 | It has lent 16,989, and is repaid all but 911. The index leaves that out, so it has no grant and no share yet | |
+| From 37.6 | It saves the rest of its repayment | |
+| From 38.6 | It saves its share of new money on top | They begin to save theirs |
+| 40.01 | Its 2.4 s are over, so it is paid 1,069, of which 157 is new | They have saved 1,053, and their 2.4 s are not over |
+| 40.2 | The shortage and the measure have ended | They are paid from 40.6 on |
+
+**No loan passed a share here, and the split was exact:** the lane has 12.7% of the weight, and 157 is 13.0% of the 1,210 that was shared.
+But the meter counts a grant when it is ordered. It saw only the 157, gave the lane a share of 20 in that, and scored it 7.8.
+
+So each lane's savings fall due on their own clock (`Savings::add`), and a lane can be up to 2.4 s ahead of the others. That weighs most on a lender that has only just been repaid, since it has no earlier grants to even the ratio out. It is the cause that was seen on operators' 1008.
