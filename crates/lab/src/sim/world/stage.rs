@@ -208,8 +208,22 @@ impl Stage {
     }
 
     /// Looks once a second until it finds something, and fails if that takes too long after the last fault.
-    pub async fn until<T>(&self, what: &str, mut look: impl AsyncFnMut() -> Result<Option<T>>) -> Result<T> {
-        let limit = self.now().max(self.act.until + HEALING) + PATIENCE;
+    pub async fn until<T>(&self, what: &str, look: impl AsyncFnMut() -> Result<Option<T>>) -> Result<T> {
+        self.until_limit(self.limit(), what, look).await
+    }
+
+    /// When a wait that begins now has taken too long.
+    pub fn limit(&self) -> Duration {
+        self.now().max(self.act.until + HEALING) + PATIENCE
+    }
+
+    /// The rest of a wait that has begun earlier. It fails without a look if the limit has passed.
+    pub async fn until_limit<T>(
+        &self,
+        limit: Duration,
+        what: &str,
+        mut look: impl AsyncFnMut() -> Result<Option<T>>,
+    ) -> Result<T> {
         while self.now() < limit {
             if let Some(found) = look().await? {
                 return Ok(found);

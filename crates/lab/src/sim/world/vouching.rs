@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::future::{select, try_join_all};
-use tallow_engine::Engine;
 use tallow_engine::books::Lane;
+use tallow_engine::{Engine, Request};
 use tallow_ledger::HoldId;
 use tallow_money::Name;
 
@@ -100,14 +100,17 @@ impl Contacts {
         let is_parted = |name: &_| {
             self.parted.borrow().iter().any(|&(member, hub)| member == node && plan.hubs[hub].name == *name)
         };
+        let limit = stage.limit();
+        // Only a primary that commits answers. One that the last fault has stalled may be about to yield.
+        stage.must(node, Request::Status).await?;
         let look = async || {
             let mesh = stage.mesh();
             let awaited = mesh.is_ready(process).then(|| mesh.node(node).node().awaited_hubs());
             drop(mesh);
             Ok(awaited.filter(|hubs| hubs.iter().all(|hub| is_parted(hub) || disowns(stage, node, *hub))))
         };
-        if stage.until(&format!("{process} waited for no hub that can end its doubt"), look).await?.is_empty()
-        {
+        let what = format!("{process} answered, and waited for no hub that can end its doubt");
+        if stage.until_limit(limit, &what, look).await?.is_empty() {
             return Ok(());
         }
         let primary = stage.mesh().primary(process);
