@@ -25,6 +25,8 @@ pub type Answer = Result<Reply, Refusal>;
 pub const SECOND: Duration = Duration::from_secs(1);
 /// How long anything may take once the last fault is undone.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// How long a request waits for a row of old history.
+const WAIT_FOR_ROW: Duration = Duration::from_secs(15);
 /// An outage that is no longer than this must not make a payment fail.
 const BLINK: Duration = Duration::from_millis(100);
 
@@ -157,6 +159,7 @@ impl Stage {
     /// Every process wakes this much later, as if all machines had been suspended. The run's clock stays.
     pub fn jump(&self, span: Duration) {
         self.plan().processes().for_each(|process| self.touch(process));
+        self.shared.state.borrow_mut().jumped += span;
         self.mesh().jump(span);
     }
 
@@ -303,8 +306,17 @@ impl Stage {
             None
         };
         let since = self.now();
-        let answer = self.shared.state.borrow_mut().ask(&mut self.mesh(), node, request, is_repeated);
-        let answer = answer.await.ok();
+        let answer = loop {
+            let (asked_at, before) = (self.now(), self.shared.state.borrow().jumped);
+            let answer =
+                self.shared.state.borrow_mut().ask(&mut self.mesh(), node, request.clone(), is_repeated);
+            let (answer, jumped) = (answer.await.ok(), self.shared.state.borrow().jumped - before);
+            // A jump has used up its wait, so the node rightly says to ask again.
+            let is_cut_short = !jumped.is_zero() && self.now() - asked_at + jumped >= WAIT_FOR_ROW;
+            if !(is_repeated && is_cut_short && matches!(answer, Some(Err(Refusal::Unavailable)))) {
+                break answer;
+            }
+        };
         if let Some(Err(Refusal::HubDown(hub))) = answer
             && !self.may_lack_hub(hub, (node, receiver), since)
         {

@@ -77,6 +77,8 @@ pub(super) struct State {
     /// One that came within a second of its process's death is left out.
     pub points: Vec<(Process, WallTime, WallTime)>,
     pub has_stalled: bool,
+    /// By how much all clocks have jumped.
+    pub jumped: Duration,
     pub findings: Findings,
 }
 
