@@ -27,3 +27,23 @@ The sender went on offering the money for the whole wait, up to 384 times, on ea
 | 211.7 s | Another start takes the journal, with too few witnesses. A hub that has accepted a loss cannot end that doubt |
 
 The withdrawal was one that the hub had lost, and that the node orders again once it trusts the hub. With the vouch it did, and the hub listed it once.
+
+## The changes to the checks
+
+| Check | Now | Still fails |
+|---|---|---|
+| A reimbursement must pass | Not if every way needs one of some pumping relays' holds, in which the hub has less than the amount all told. The probes use the same figures | One that stops while any other way is left, or while those holds have enough between them |
+| What may stay listed | The rest of such a packet, up to what was written off and what its paid pieces may have fallen short | More than that. The connector must end with exactly what it carried, so any wrong amount fails too |
+| Who needs a vouch | The world looks once the node has answered a request, which takes a commit. The answer and the look share one limit of 120 s | A node that waits for a hub that could end its doubt, or answers late |
+| A request that is put off for old history | It is asked again if a jump during it completed the 15 s | That answer with no such jump |
+
+A second reader found the first forms of two weaker. One compared each hold with the whole amount, though a reimbursement goes in pieces. The other began the 120 s afresh after the answer.
+
+Four faults were patched into the engine to try the first forms. They were not run on the stricter ones.
+
+| Fault | Caught |
+|---|---|
+| The last node refuses every reimbursement with T04 | In 10 of seeds 1 to 40 |
+| A piece takes a billionth too much off its row | In 3015896 |
+| A request does not wait for its row | In 3009898 |
+| No hub ends a node's doubt | In 8 of seeds 1 to 40, though not by the changed check |
