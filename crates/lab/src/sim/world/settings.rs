@@ -40,9 +40,15 @@ async fn apply(stage: &Stage, node: usize, change: Change, expected: &Settings) 
     if !stage.is_mild() {
         stage.touch(Process::Node(node));
     }
+    if let Change::Peer(peer, None) = change {
+        stage.note_removal(node, peer);
+    }
     let answer = stage.insist(node, Request::Change(change.clone())).await?;
     // A removal has no key, so a repeat finds it done.
     ensure!(answer.is_ok() || starts < stage.starts(Process::Node(node)), "{change:?} got {answer:?}");
+    if let Change::Peer(peer, Some(_)) = change {
+        stage.end_removal(node, peer);
+    }
     if stage.once_in(16) {
         stage.crash(node).await;
     }

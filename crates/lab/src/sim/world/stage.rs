@@ -182,6 +182,18 @@ impl Stage {
         self.shared.state.borrow_mut().touched.insert(process, now);
     }
 
+    pub fn note_removal(&self, node: usize, peer: Name) {
+        self.shared.state.borrow_mut().removed_peers.insert((node, peer));
+    }
+
+    pub fn end_removal(&self, node: usize, peer: Name) {
+        self.shared.state.borrow_mut().removed_peers.remove(&(node, peer));
+    }
+
+    pub fn may_lack_peer(&self, node: usize, peer: Name) -> bool {
+        self.shared.state.borrow().removed_peers.contains(&(node, peer))
+    }
+
     /// Notes that somebody outside sits on a packet, which may then expire.
     pub fn stall(&self) {
         self.shared.state.borrow_mut().has_stalled = true;

@@ -18,8 +18,12 @@ pub async fn play(stage: Stage) -> Result<()> {
     let Some(peer) = stage.any_of(&stage.plan().nodes[node].peers).map(Process::Node) else { return Ok(()) };
     stage.sleep(stage.some_time()).await;
     let (before, since) = (status(&stage, node, Request::Status).await?, stage.now());
+    // One that was removed is not listed as down. A store that is down can keep it removed for minutes.
+    let is_removed =
+        stage.may_lack_peer(node, peer.name()) && before.peers < stage.plan().nodes[node].peers.len();
     let lasts = Duration::from_secs(stage.within(4..20)).min(stage.act.until.saturating_sub(since));
-    let was_up = !before.down_peers.contains(&peer.name()) && !stage.act.put_back.contains(&peer);
+    let was_up =
+        !is_removed && !before.down_peers.contains(&peer.name()) && !stage.act.put_back.contains(&peer);
     let watch = async {
         status(&stage, node, Request::Probe).await?;
         stage.sleep(2 * SECOND).await;

@@ -1,7 +1,7 @@
 //! Runs the scripts. They are futures on one thread, which only the simulator's events wake, so a seed fixes their order.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use futures_channel::{mpsc, oneshot};
 use futures_executor::LocalPool;
 use futures_util::task::LocalSpawnExt;
 use tallow_engine::{Output, Request, Ticket};
-use tallow_money::{Method, Total};
+use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, Time, WallTime};
 
 use super::stage::{Answer, SECOND, Stage};
@@ -67,6 +67,8 @@ pub(super) struct State {
     pub struck: BTreeMap<Instance, Vec<Episode>>,
     /// Those that an operator keeps stopped, whatever fault ends meanwhile.
     pub stopped: BTreeMap<Instance, Disk>,
+    /// Each node with a peer that its operator has asked to remove, until the node confirms that it is back.
+    pub removed_peers: BTreeSet<(usize, Name)>,
     /// When the first fault begins that may make a payment fail.
     pub troubled_from: Duration,
     /// When a script last did something else to a process that may take its links down.
