@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use tallow_engine::{Engine, Output, Request, Ticket};
 use tallow_journal::JournalStatus;
 use tallow_ledger::{Ledger, Order};
-use tallow_wire::{Endpoint, PublicKey, SecretKey, Time, WallTime, earliest};
+use tallow_wire::{Conn, Endpoint, PublicKey, SecretKey, Time, WallTime, earliest};
 
 use self::host::{Host, Task};
 use super::agenda::Agenda;
@@ -281,6 +281,10 @@ impl Mesh {
 
     pub fn reset_between(&mut self, one: Process, other: Process) {
         self.net.reset_between(self.id_of(self.primary(one)), self.id_of(self.primary(other)));
+    }
+
+    pub fn conn_between(&self, one: Process, other: Process) -> Option<Conn> {
+        self.net.conn_between(self.id_of(self.primary(one)), self.id_of(self.primary(other)))
     }
 
     pub fn reset_a_connection(&mut self, process: Process) {

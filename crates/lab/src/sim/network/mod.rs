@@ -283,6 +283,11 @@ impl Net {
         }
     }
 
+    /// The connection between these two, if neither has closed it or died.
+    pub fn conn_between(&self, host: HostId, other: HostId) -> Option<Conn> {
+        self.hosts[host].open.get(&other).filter(|end| self.ends[**end ^ 1].open).map(|end| Conn(*end as u64))
+    }
+
     /// How long ago [`Net::reset_one`] last broke a connection between these two.
     pub fn since_reset(&self, host: HostId, other: HostId) -> Option<Duration> {
         self.hosts[host].reset_at.get(&other).map(|at| self.now.since(*at))

@@ -112,7 +112,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
         } else if has_copy[&process] {
             pieces.extend(Pieces::send(stage, process).await);
             contacts.note_loss(stage, process);
-            spending.count_during(stage, process, put_back(stage, process)).await?;
+            spending.count_during(stage, process, put_back(stage, process, contacts)).await?;
         } else {
             copies_of(stage, process).into_iter().for_each(|instance| stage.mesh().copy_disk(instance));
         }
@@ -195,7 +195,7 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, window: Option<LostWindow>) -
     Ok(())
 }
 
-async fn put_back(stage: &Stage, process: Process) -> Result<()> {
+async fn put_back(stage: &Stage, process: Process, contacts: &Contacts) -> Result<()> {
     let must_notice = match process {
         Process::Node(node) => stage.once_in(2) && has_told_its_hubs(stage, node).await?,
         _ => false,
@@ -218,6 +218,8 @@ async fn put_back(stage: &Stage, process: Process) -> Result<()> {
     } else if matches!(process, Process::Hub(_)) && stage.once_in(2) {
         set(stage, &copies, None);
         stage.sleep(stage.millis(&[100, 3_000])).await;
+        // Those that have met it meanwhile did so before it accepted the loss.
+        contacts.note_loss(stage, process);
     }
     accept_loss(stage, process, None).await?;
     finish(stage, process).await?;

@@ -73,9 +73,9 @@ impl Contacts {
                 let is_up = mesh.is_ready(Process::Node(node))
                     && !mesh.node(node).node().down_hubs().contains(&stage.plan().hubs[hub].name);
                 let journal = mesh.journal_status(mesh.primary(Process::Node(node))).unwrap_or_default();
-                // A connection that was up already may be one to the hub that is gone.
-                let up_in = is_up.then_some(journal.epoch);
-                if were_up.insert(pair, up_in).is_some_and(|before| before != up_in) && is_up {
+                // The node may not have heard yet that its connection is one to a hub that is gone.
+                let conn = mesh.conn_between(Process::Node(node), Process::Hub(hub)).filter(|_| is_up);
+                if were_up.insert(pair, conn).is_some_and(|before| before != conn) && conn.is_some() {
                     met.insert(pair, (journal.epoch, now));
                 }
                 if met
