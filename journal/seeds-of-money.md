@@ -1,6 +1,6 @@
 # Six random worlds in which money was not ruled out
 
-Five failed in a sweep of 20,000 at 29c1ea05, and 2009849 was open before. **None lost or doubled money.** Each was traced on that engine, and has a clean audit there with only the checks changed. The tracing found [one wrong cause on a payment](bugs/stuck-reimbursement-keeps-old-cause.md), which no check had seen.
+Five failed in a sweep of 20,000 at 29c1ea05, and 2009849 was open before. **None lost or doubled money.** Each was traced on that engine, and has a clean audit there with only the checks changed. [Two of those changes were not kept](#the-changes-to-the-checks), so four still fail. The tracing found [one wrong cause on a payment](bugs/stuck-reimbursement-keeps-old-cause.md), which no check had seen.
 
 | Seed | Showed | Cause |
 |---|---|---|
@@ -32,12 +32,12 @@ The withdrawal was one that the hub had lost, and that the node orders again onc
 
 | Check | Now | Still fails |
 |---|---|---|
-| A reimbursement must pass | Not if every way needs one of some pumping relays' holds, in which the hub has less than the amount all told. The probes use the same figures | One that stops while any other way is left, or while those holds have enough between them |
-| What may stay listed | The rest of such a packet, up to what was written off and what its paid pieces may have fallen short | More than that. The connector must end with exactly what it carried, so any wrong amount fails too |
 | Who needs a vouch | The world looks once the node has answered a request, which takes a commit. The answer and the look share one limit of 120 s | A node that waits for a hub that could end its doubt, or answers late |
 | A request that is put off for old history | It is asked again if a jump during it completed the 15 s | That answer with no such jump |
 
-A second reader found the first forms of two weaker. One compared each hold with the whole amount, though a reimbursement goes in pieces. The other began the 120 s afresh after the answer.
+A second reader found the first form of the look for a doubt weaker, since it began the 120 s afresh after the answer.
+
+**The excuse for a spent hold was written twice, and dropped.** The first form compared each hold with the whole amount, though a reimbursement goes in pieces. The second added the holds up, but excused a sender that had stopped offering, and a hold that was only low for a moment. A strict form would demand that the relay had begun to pump, that no hold could carry the smallest piece, and that the witness saw offers refused until the end. That was not built. The change that let a rest stay listed relied on the excuse, and went with it.
 
 Four faults were patched into the engine to try the first forms. They were not run on the stricter ones.
 

@@ -1,6 +1,6 @@
 # Random worlds that still fail
 
-**Open.** [Four seeds of the last sweep](#20000-more) still fail.
+**Open.** [Seven seeds of the sweep at 29c1ea05](#20000-more) still fail on that engine.
 
 Four of 1,367 seeds from 620,001 failed, on a build shortly before 9fadaf68. All four pass at 9fadaf68, with no fix, so no script shows them.
 
@@ -115,20 +115,21 @@ Two were left open, and have been explained since.
 
 | Seed | Shows | As far as is known |
 |---|---|---|
-| 2009849 | A reimbursement never passes | Its only relay is the node that pumps and captures. It took all of the last node's hold, and left its own hold for that node empty, so the last node rightly refuses for want of credit. The world allows for such a spent hold in its probes, and not for a reimbursement. [Its own limit keeps the relay from funding again](../seeds-of-money.md#spent-holds). The world now allows for that, and the seed passes |
+| 2009849 | A reimbursement never passes | Its only relay is the node that pumps and captures. It took all of the last node's hold, and left its own hold for that node empty, so the last node rightly refuses for want of credit. The world allows for such a spent hold in its probes, and not for a reimbursement. [Its own limit keeps the relay from funding again](../seeds-of-money.md#spent-holds). The check is unchanged |
 | 2012376 | A node waits for a hub that should end its doubt | The hub ran for 3 s on its old data before it accepted the loss. The node talked to it then, was killed, and waited for a mirror until after the acceptance. So it seems right to wait for its operator, while the world takes any meeting since the rollback for one with the restored hub. The seed has moved, and passes with no fix. [3002869 had that cause](../seeds-that-wait.md#a-node-waits-for-its-hub), and the world now notes the loss again at the acceptance |
 
 ## 20,000 more
 
-Of the seeds from 3,000,000, 14 failed at 29c1ea05. All are traced, and none lost or doubled money. Ten pass on that engine with only the checks changed.
+Of the seeds from 3,000,000, 14 failed at 29c1ea05. All are traced, and none lost or doubled money. Seven pass on that engine with only the checks changed.
 
 | Seeds | Traced in | State |
 |---|---|---|
-| 3009898, 3011241, 3012697, 3012917, 3015896 | [Worlds in which money was not ruled out](../seeds-of-money.md) | The checks are mended |
+| 3009898, 3012697 | [Worlds in which money was not ruled out](../seeds-of-money.md) | The checks are mended |
+| 3011241, 3012917, 3015896 | [The same](../seeds-of-money.md#spent-holds) | Open. Two forms of an excuse were weaker than the check |
 | 3002047, 3002869, 3010156, 3017165, 3019918 | [Worlds in which something waited](../seeds-that-wait.md) | The checks are mended |
 | 3009140, 3012576, 3015509 | [A bill fails for want of its store](../seeds-that-wait.md#a-bill-fails-for-want-of-its-store) | Open. One excuse was weaker than the check, and its strict form covered none of them |
 | 3008755 | [A bill fails on a line that keeps breaking](../seeds-that-wait.md#a-bill-fails-on-a-line-that-keeps-breaking) | Open. It has no exact excuse |
 
-`connectors/untraced-worlds --open` runs the four.
+`connectors/untraced-worlds --open` runs those that are open, and 2009849.
 
 With the mended checks, one of 400 seeds from 3,200,000 failed at 1af74b21. That is 3200295, which fails alike at 29c1ea05. As in 3015509, its packets had no money, and left with no point that had the payment. Whether its node was then without its keeper was not traced.
