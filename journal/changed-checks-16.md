@@ -9,3 +9,7 @@ Second readers who had written none of these read them, and ran nothing.
 | Three scripts [lose a payout's answer for certain](bugs/paused-hub-may-get-no-payout.md) | Weaker in two. One no longer gave two accounts the same key, and one no longer waited for the debit | Both are back, as the reader asked |
 | A charged repeat to the node's own pointer must arrive, in the random world | Weaker. It charged again with no fault, and took the payer's word | It charges again only after a fault, and compares the receipt, as the reader asked |
 | Three scripts let a cancelled lost local payment fail by the operator's steps | Weaker. They ignored the cancel's answer | The cancel must fail the payment, or get 429 and leave it pending, as the reader asked. A control demands the failure at once |
+| Those two forms, read again | Weaker. A fault from before the charge allowed another, and one script cancelled once more before it looked | A fault must overlap the charge, and the node must have tried and run out of time. The script demands the failure first. Both are the reader's forms |
+| The world asks again after a jump of time, and counts only meetings with a hub that has accepted its loss | As strict | |
+| The world looks for a doubt only once the node commits, and excuses a peer that was removed | Weaker at first, and as strict in the reader's forms | |
+| [A spent hold excuses a reimbursement](seeds-of-money.md#the-changes-to-the-checks), and [a kill excuses a bill](seeds-that-wait.md#a-bill-fails-for-want-of-its-store) | Weaker | Neither was kept |

@@ -40,10 +40,13 @@ def case(net):
     repeated = window()
     a.must("restore", "--finish")
     decide_all(a, "--send")
-    within(20, lambda: a.get(f"{PAYMENTS}/k")["state"] != "pending")
+    has_failed = within(20, lambda: a.get(f"{PAYMENTS}/k")["state"] == "failed")
     again = window()
     return (
-        first == again == "failed" and repeated in ("failed", *["pending"] * (not CONTROL)) and a.balance("shop") == 0,
+        has_failed
+        and first == again == "failed"
+        and repeated in ("failed", *["pending"] * (not CONTROL))
+        and a.balance("shop") == 0,
         "a cancelled payment to stay failed",
         f"{first}, then {repeated}, and then {again}; the shop has {a.balance('shop')}",
     )

@@ -2,6 +2,8 @@
 //! is destroyed. The repeat must send nothing, whatever the operator leaves undone. Only a receiver at the same
 //! node has lost its receipt too, so there the charge must make the payment again.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use tallow_engine::business::Id;
 use tallow_engine::{Invitations, Mode, Order, Paid, Payee, Payment, PaymentState, Reply, Request, Ruling};
@@ -20,6 +22,25 @@ pub struct LostExit {
     receipt: Option<Id>,
     key: String,
     request: Request,
+}
+
+/// How things stood when the operator last charged the repeat.
+struct Charge {
+    at: Duration,
+    starts: u32,
+    attempts: u32,
+    gave_up: bool,
+}
+
+impl Charge {
+    /// Whether the node took the charge, and a fault since then outlasted the payment's timeout.
+    fn has_run_out(&self, stage: &Stage, process: Process, payment: &Payment) -> bool {
+        // That count begins 10 s before the time that it is given.
+        let had_fault =
+            stage.starts(process) != self.starts || stage.faults_since(process, self.at + 10 * SECOND) > 0;
+        let is_late = stage.now() >= self.at + payment.order.timeout_s * SECOND;
+        had_fault && (self.gave_up || is_late && payment.attempts > self.attempts)
+    }
 }
 
 pub fn as_outside(stage: &Stage, order: Order, to: usize) -> Request {
@@ -78,26 +99,25 @@ impl LostExit {
             "a repeat did not wait: {payment:?}"
         );
         // An answer may be lost, and the second try is then refused.
-        let charge = async || {
-            _ = stage
-                .insist(self.node, Request::Decide { id: payment.order.decision_id(), ruling: CHARGE })
-                .await?;
-            stage.read_payment(self.node, customer(), &self.key).await
-        };
         let process = Process::Node(self.node);
-        let mut charged = (stage.now(), stage.starts(process));
-        let payment = charge().await?;
+        let charge = async |before: &Payment| {
+            let (at, starts) = (stage.now(), stage.starts(process));
+            let id = before.order.decision_id();
+            let answer = stage.insist(self.node, Request::Decide { id, ruling: CHARGE }).await?;
+            let gave_up = answer.is_err_and(|it| it.to_string().contains("could not be made again"));
+            anyhow::Ok(Charge { at, starts, attempts: before.attempts, gave_up })
+        };
+        let mut charged = charge(&payment).await?;
         if self.receipt.is_some() {
             let look = async || {
-                let payment = stage.read_payment(self.node, customer(), &self.key).await?;
                 let is_listed = undecided(stage, self.node).await?.iter().any(|it| it.order == payment.order);
+                let payment = stage.read_payment(self.node, customer(), &self.key).await?;
                 if is_listed {
-                    // Only a fault can take the charge, or outlast the payment's timeout.
-                    let had_fault =
-                        stage.starts(process) != charged.1 || stage.faults_since(process, charged.0) > 0;
-                    ensure!(had_fault, "a charged repeat is still listed: {payment:?}");
-                    charged = (stage.now(), stage.starts(process));
-                    charge().await?;
+                    ensure!(
+                        charged.has_run_out(stage, process, &payment),
+                        "a charged repeat is still listed: {payment:?}"
+                    );
+                    charged = charge(&payment).await?;
                 }
                 Ok(Some(payment).filter(|it| it.state != PaymentState::Pending))
             };
@@ -112,6 +132,7 @@ impl LostExit {
             stage.count("lost outside payments charged");
             return Ok(());
         }
+        let payment = stage.read_payment(self.node, customer(), &self.key).await?;
         ensure!(
             (payment.sent, payment.attempts) == (payment.order.amount, 0),
             "a repeat was not charged: {payment:?}"
