@@ -49,7 +49,7 @@ That number is not enough: a try may have gone to another node, and 7ee4699c nei
 
 The node cannot tell a row's first try by its key, so `pay --file` says so in a header. The command of 7ee4699c does not, so while an exit may be missing every batch only asks.
 
-A try to the node itself has nobody to ask, since its receipt was lost with it. A refund in one method is simply made again. A row is refused until the finish, which leaves its key free for the last file: money that has come since could pay one that was refused at first. Across methods a price could end either otherwise, so it fails. The operator must release such a row before it is paid out.
+A try to the node itself has nobody to ask, since its receipt was lost with it. A refund in one method is simply made again. Across methods a price could end it otherwise, so it fails. A row [waits for the operator](bugs/removed-local-row-is-lost-in-restore.md): money that has come since could pay one that was refused at first, and the last file need not have one that was paid. The operator must release such a row before it is paid out.
 
 After the finish, a try to the node itself [waits for the operator](bugs/late-local-try-is-paid-beside-its-retry.md) while an exit may be missing. So does the repeat of [a payment to it that the backup had under way](bugs/inherited-local-payment-fails-for-good.md).
 Once the operator has charged one, [it is made or stays listed](bugs/freeze-fails-charged-local-repeat.md), and never fails.

@@ -1,12 +1,13 @@
 """A node pays a wallet after `backup off`, and then loses every machine."""
 
+import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from decimal import Decimal
 
 from operators import Node, Output
 from outside import allow_loopback_pointers
-from restores import restore_site
+from restores import copies, restore_site
 
 PAYMENTS = "/v1/accounts/main/payments"
 
@@ -23,6 +24,25 @@ def lost_window(node: Node) -> Iterator[None]:
     away.rename(store)
     restore_site(node)
     allow_loopback_pointers(node)
+
+
+@contextmanager
+def store_down_until_loss(node: Node) -> Iterator[None]:
+    """The same with the backup left on, and a restore from the saved configs."""
+    mount, away = node.net.folder / "mount", node.net.folder / "away"
+    mount.mkdir()
+    node.must("backup", "set", mount / "store")
+    mount.rename(away)
+    mount.write_text("")
+    yield
+    node.stop()
+    node.stop_mirrors()
+    for folder in copies(node):
+        shutil.rmtree(folder)
+    mount.unlink()
+    away.rename(mount)
+    node.must("restore")
+    node.start()
 
 
 def charges_or_asks(node: Node, line: str, cost: Decimal) -> bool:

@@ -114,7 +114,11 @@ impl Node {
                 if let Some(token) = order.token {
                     self.check_owner(cx, (order.order().account, token), &request)?;
                 }
-                self.payments.check_purpose(cx, order.purpose)?;
+                if let Err(late) = self.payments.check_purpose(cx, order.purpose)
+                    && !self.payments.takes_over_key(cx, order.order())
+                {
+                    return Err(late);
+                }
             }
             Request::Business(Business::Cancel { account, ref mut key, .. }) => {
                 *key = self.try_to_cancel(cx, account, key)?;

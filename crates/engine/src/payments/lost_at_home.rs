@@ -22,7 +22,7 @@ use super::sending::Sending;
 use super::{Payments, Progress};
 use crate::accounts::Free;
 use crate::business::{FirmQuote, QuoteId};
-use crate::failure::{Failure, INHERITED, UNFOUND};
+use crate::failure::{Failure, INHERITED};
 use crate::frame::Rejection;
 use crate::history::{OWN_ACCOUNT, Payment, Receipt};
 use crate::order::{Minimum, Order, Purpose};
@@ -31,23 +31,6 @@ use crate::store::{Memo, Needs, Repeat, entry_key};
 use crate::switch::Outcome;
 
 impl Payments {
-    /// For a new payment that would be sent. A missing exit may be its own retry.
-    pub(super) fn hold_if_retry_is_missing(
-        &mut self,
-        cx: &mut Context<'_>,
-        sending: &mut Sending,
-        purpose: Purpose,
-    ) {
-        let (order, aftermath) = (&sending.progress.payment.order, &self.aftermath);
-        if !aftermath.may_lack_exits() || aftermath.was_asked_before_finish() || !order.may_be_try(purpose) {
-            return;
-        }
-        if order.to.address().is_some_and(|to| to.node == self.secrets.home) {
-            sending.only_ask(cx, UNFOUND);
-            self.undecided.insert(sending.leave_to_operator(cx));
-        }
-    }
-
     /// For a firm quote that has just been given. Its id does not say when.
     pub(super) fn note_if_new_quote(&self, cx: &mut Context<'_>, host: &mut Host<'_>, quote: &FirmQuote) {
         let (now, rows) = (cx.now, &mut host.parts.accounts.free_rows);
@@ -63,7 +46,7 @@ impl Payments {
 
     /// For a new order whose quote is gone. No lost payment can have named one that was given after the finish.
     pub(super) fn check_quote_may_be_lost(&self, cx: &mut Context<'_>, order: &Order) -> Result<(), Refusal> {
-        let is_at_home = order.to.address().is_some_and(|to| to.node == self.secrets.home);
+        let is_at_home = order.goes_to(self.secrets.home);
         let Some(quote) = order.quote.as_deref().filter(|_| is_at_home) else { return Ok(()) };
         let (is_new, cause) = if quote.is_firm {
             let row = new_quote_row(cx, order.account, quote);
@@ -75,18 +58,22 @@ impl Payments {
         if is_new { Err(Refusal::Invalid(cause.into())) } else { Ok(()) }
     }
 
-    /// For a new payment whose quote is gone, or that was turned down while it waited for approval. To ask this node would only use up its key.
+    /// For a new payment that only asks. To ask this node would only use up its key.
     pub(super) fn hold_if_at_home(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
-        if sending.progress.payment.order.to.address().is_some_and(|to| to.node == self.secrets.home) {
+        if sending.progress.payment.order.goes_to(self.secrets.home) {
             self.undecided.insert(sending.leave_to_operator(cx));
         }
     }
 
-    /// For a new payment that is sent. The lost books may have made a swap at a price that is gone.
-    pub(super) fn doubt_if_swap(&self, progress: &mut Progress, purpose: Purpose) {
-        let is_plain = progress.repeat == Repeat::No && !progress.payment.order.may_be_try(purpose);
-        let is_at_home = progress.is_swap() && progress.exit().0 == self.secrets.home;
-        if self.aftermath.was_asked_before_finish() && is_plain && is_at_home {
+    /// For a new payment that is sent. The lost books may have made it at a price that is gone, or before its invoice expired.
+    pub(super) fn doubt_if_perishable(&self, progress: &mut Progress, purpose: Purpose) {
+        let order = &progress.payment.order;
+        let is_perishable = order.invoice.is_some() || progress.is_swap() && !order.may_be_try(purpose);
+        if self.aftermath.was_asked_before_finish()
+            && progress.repeat == Repeat::No
+            && is_perishable
+            && order.goes_to(self.secrets.home)
+        {
             progress.repeat = Repeat::Tried;
         }
     }
@@ -189,6 +176,7 @@ impl Payments {
                 sending.lost_swap = swap;
                 sending.make_again(cx);
                 sending.charged_by = Some(ticket);
+                self.charged_receipts.extend(self.secrets.own_receipt(&sending.progress.payment.order, &key));
                 sending.waiters.push((self.waits.set(cx.now.time + CHARGE_WAIT, (key, ticket)), ticket));
             }
         }

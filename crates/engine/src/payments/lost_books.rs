@@ -66,11 +66,14 @@ impl Payments {
         host: &mut Host<'_>,
         sending: &mut Sending,
         purpose: Purpose,
+        is_key_used: bool,
     ) {
         if sending.progress.outside.is_some() && self.may_repeat_outside(cx, &sending.progress.payment.order)
         {
             self.await_decision(cx, sending);
-        } else if sending.progress.outside.is_none() && self.aftermath.expects_repeats(cx.now.wall) {
+        } else if sending.progress.outside.is_none()
+            && (is_key_used || self.aftermath.expects_repeats(cx.now.wall))
+        {
             sending.progress.allow_for_lost_books(host);
             sending.progress.repeats_end = self.aftermath.repeats_end();
             // Also if it goes to this node, which then holds it for review.

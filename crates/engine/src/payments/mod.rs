@@ -187,6 +187,8 @@ pub(crate) struct Payments {
     connections: Connections,
     /// The receipts of the pending payments that are to their own accounts, each with its payment's key.
     own_swaps: HashMap<EntryKey, EntryKey>,
+    /// Those of the pending payments to this node that the operator has said were paid before a restore.
+    charged_receipts: BTreeSet<EntryKey>,
     misses: Misses,
 }
 
@@ -240,6 +242,7 @@ impl Payments {
             invitations: Invitations::new(key),
             connections: Connections::default(),
             own_swaps: HashMap::new(),
+            charged_receipts: BTreeSet::new(),
             misses: Misses::default(),
         }
     }

@@ -11,6 +11,7 @@ use tallow_wire::{NodeId, Time, WallTime};
 
 use super::Payments;
 use super::overtake::tell_taken_twice;
+use super::secrets::Secrets;
 use super::sending::Sending;
 use super::{PreparedOrder, Progress, StreamDetails, TryKey};
 use crate::accounts::Free;
@@ -57,7 +58,7 @@ impl Payments {
         let until = cx.now.time + wait;
         if let Some(sending) = self.sending.get_mut(&key) {
             order.check_repeats(&sending.progress.payment.order)?;
-            let waits = sending.waiters.len() < MAX_WAITERS && !sending.progress.is_abandoned();
+            let waits = sending.waiters.len() < MAX_WAITERS && sending.progress.is_worth_a_wait(purpose);
             let until = if waits { until } else { cx.now.time };
             sending.waiters.push((self.waits.set(until, (key, ticket)), ticket));
             // Its owner may have cancelled it after asking again.
@@ -76,7 +77,7 @@ impl Payments {
             return Ok(());
         }
 
-        let only_asks = self.why_only_ask(&order, purpose, (is_key_used, is_rejected))?;
+        let only_asks = self.why_only_ask(&order, purpose, (is_key_used, is_rejected));
         self.check_new(cx, host, &order)?;
         // The node's own question about a rejected order has no caller to try again.
         let is_own_question = ticket == Ticket::APPROVED && purpose == Purpose::Lost;
@@ -115,18 +116,20 @@ impl Payments {
         if ticket == Ticket::APPROVED && sending.is_untouched() {
             sending.record(cx);
         }
-        self.allow_for_repeat(cx, host, &mut sending, purpose);
+        self.allow_for_repeat(cx, host, &mut sending, purpose, is_key_used);
         if let Some(cause) = only_asks {
             sending.only_ask(cx, cause);
-            if is_turned_down {
+            if is_turned_down || !sending.progress.payment.order.only_clears_way(purpose, is_key_used) {
                 self.hold_if_at_home(cx, &mut sending);
             }
         } else if self.may_only_ask(cx, &sending.progress.payment.order) {
             sending.ask_only(cx);
             self.hold_if_at_home(cx, &mut sending);
         } else {
-            self.hold_if_retry_is_missing(cx, &mut sending, purpose);
-            self.doubt_if_swap(&mut sending.progress, purpose);
+            self.doubt_if_perishable(&mut sending.progress, purpose);
+        }
+        if !sending.progress.is_worth_a_wait(purpose) {
+            self.cut_waits(cx.now.time, &mut sending);
         }
         // Or a restart would find an ordinary payment, and send it.
         if !sending.is_untouched() && (sending.progress.is_stopped || sending.progress.repeat != Repeat::No) {
@@ -203,14 +206,16 @@ impl Payments {
         sending.spot = self.listed.insert(PendingCursor(order.account, *at, key));
         self.connections.insert(&sending.progress, key);
         self.own_swaps.extend(self.receipt_of_swap(order, &key).map(|receipt| (receipt, key)));
+        if sending.progress.is_made_again() {
+            self.charged_receipts.extend(self.secrets.own_receipt(order, &key));
+        }
         (sending.taken_at, sending.taken_on) = (cx.now.time, cx.now.wall);
         sending.start_clock(cx);
     }
 
     fn receipt_of_swap(&self, order: &Order, key: &EntryKey) -> Option<EntryKey> {
-        let to =
-            order.to.address().filter(|to| (to.node, to.account) == (self.secrets.home, order.account))?;
-        Some(Id::of_payment(to, &self.secrets.preparer.destination(to, key)).bytes)
+        order.to.address().filter(|to| to.account == order.account)?;
+        self.secrets.own_receipt(order, key)
     }
 
     /// The receipt that the end of a pending payment may close.
@@ -264,15 +269,7 @@ impl Payments {
 
     /// The method that the order's key was first used with. `None` if the order is new, and so needs every check.
     pub(crate) fn method_of(&self, cx: &mut Context<'_>, order: &Order) -> Option<Method> {
-        let entry = order.entry_key();
-        if self.aftermath.expects_repeats(cx.now.wall)
-            && !self.sending.contains_key(&entry)
-            && let Some(Activity::Sent(first)) = Activity::find(cx, &entry)
-            && self.gives_way(cx, &first, order)
-        {
-            return None;
-        }
-        self.method_under(cx, entry)
+        if self.takes_over_key(cx, order) { None } else { self.method_under(cx, order.entry_key()) }
     }
 
     pub(crate) fn method_under(&self, cx: &mut Context<'_>, entry: EntryKey) -> Option<Method> {
@@ -412,6 +409,11 @@ impl Payments {
         let Payment { order, at, .. } = &sending.progress.payment;
         if let Some(receipt) = self.receipt_of_swap(order, &key) {
             self.own_swaps.remove(&receipt);
+        }
+        if !self.charged_receipts.is_empty()
+            && let Some(receipt) = self.secrets.own_receipt(order, &key)
+        {
+            self.charged_receipts.remove(&receipt);
         }
         let place = PendingCursor(order.account, *at, key);
         self.listed.remove(sending.spot, &place);
@@ -576,6 +578,21 @@ impl Payments {
     }
 }
 
+impl Progress {
+    /// Whoever runs a file may be the operator whose decision its row needs.
+    fn is_worth_a_wait(&self, purpose: Purpose) -> bool {
+        !(self.is_abandoned() || purpose == Purpose::Row && self.is_undecided_at_home())
+    }
+}
+
+impl Secrets {
+    /// The key of the payment's receipt, if this node keeps that.
+    pub(super) fn own_receipt(&self, order: &Order, key: &EntryKey) -> Option<EntryKey> {
+        let to = order.to.address().filter(|to| to.node == self.home)?;
+        Some(Id::of_payment(to, &self.preparer.destination(to, key)).bytes)
+    }
+}
+
 impl Host<'_> {
     /// A payment to its own account and method costs only its fee.
     fn count_row(&mut self, now: Time, Payment { order, sent, fee, .. }: &Payment) {
@@ -597,6 +614,10 @@ fn has_slot(own: usize, pending: usize) -> bool {
 }
 
 impl Order {
+    pub(super) fn goes_to(&self, node: NodeId) -> bool {
+        self.to.address().is_some_and(|to| to.node == node)
+    }
+
     pub(super) fn is_circle(&self, home: NodeId) -> bool {
         self.to
             .address()

@@ -169,7 +169,7 @@ impl Payments {
                 particulars.and_then(|it| Some((it.invoice?, it.exact.filter(|exact| *exact == promised))))
             }
         }
-        .map(|(id, amount)| Invoice::payable(cx, to, id, amount));
+        .map(|(id, amount)| Invoice::payable(cx, to, id, amount, self.charged_receipts.contains(&key)));
         let is_stray = gathered.is_some() && gathered != pieces.map(|it| it.total);
         let full = tally_of(&receipt, Verdict::Full);
         let dust = |rejection: Rejection| (Tally { verdict: Verdict::Dust, ..full }, Err(rejection.reject));

@@ -21,8 +21,6 @@ use crate::store::{Memo, Repeat, entry_key};
 pub const MOST_SUPERSEDED: usize = 64;
 /// It asks about these without such a word, since release 7ee4699c neither sends nor keeps a try's number.
 const LOOK_AHEAD: usize = 3;
-const ROW_STAYS_HERE: &str =
-    "a row to this node is not paid until its restore is finished: run the last version of the file then";
 
 impl Try {
     /// Where the receiver keeps the number.
@@ -60,32 +58,29 @@ impl Payments {
         order: &Order,
         purpose: Purpose,
         (is_key_used, is_rejected): (bool, bool),
-    ) -> Result<Option<&'static str>, Refusal> {
+    ) -> Option<&'static str> {
         // Until then a repeat goes on from this try to the later ones.
         if is_rejected && !self.aftermath.may_pay_twice() {
-            return Ok(Some(REJECTED));
+            return Some(REJECTED);
         }
         if is_key_used || purpose == Purpose::Lost {
-            return Ok(Some(if is_key_used { UNFOUND_AGAIN } else { UNFOUND }));
+            return Some(if is_key_used { UNFOUND_AGAIN } else { UNFOUND });
         }
         if !self.aftermath.may_pay_twice() {
-            return Ok(None);
+            return None;
         }
-        let (is_row, home) = (purpose == Purpose::Row, self.secrets.home);
+        let (is_row, is_early) = (purpose == Purpose::Row, self.aftermath.was_asked_before_finish());
         let is_barred = match order.to.address() {
-            // Its receipt was lost with it, so asking would only use up its key. A row may have been refused for lack
-            // of money that has come since, and then corrected. A refund has only one amount.
-            Some(to) if (to.node, to.method) == (home, order.from) => {
-                if is_row && self.aftermath.was_asked_before_finish() {
-                    return Err(Refusal::Invalid(ROW_STAYS_HERE.into()));
-                }
-                false
+            // It may have failed or been refused for a cause that is gone, and then been corrected or paid otherwise.
+            Some(_) if is_row => true,
+            // A refund has only one amount, so in its turn it ends as it did. Later, a missing exit may be its retry.
+            Some(to) if to.node == self.secrets.home => {
+                order.is_refund_by_swap() || order.may_be_try(purpose) && !is_early
             }
-            Some(_) if is_row || order.is_way_back() => true,
-            Some(to) => order.may_be_try(purpose) && to.node != home && self.aftermath.may_lack_exits(),
-            None => is_row && self.aftermath.was_asked_before_finish(),
+            Some(_) => order.is_way_back() || order.may_be_try(purpose) && self.aftermath.may_lack_exits(),
+            None => is_row && is_early,
         };
-        Ok(is_barred.then_some(UNFOUND))
+        is_barred.then_some(UNFOUND)
     }
 
     /// For a try that has arrived. One from this node may have been paid out, perhaps under another id, by books that
@@ -103,7 +98,17 @@ impl Payments {
         } else {
             first.found_nothing() && receiver(order).is_some() && order.to != first.order.to
         };
-        may_find && self.aftermath.expects_repeats(cx.now.wall)
+        // One to this node has held the key until the operator failed it, however late that was.
+        let was_kept_out = first.order.goes_to(self.secrets.home) && !order.goes_to(self.secrets.home);
+        may_find && (was_kept_out || self.aftermath.expects_repeats(cx.now.wall))
+    }
+
+    /// Whether the payment that has the order's key [gives way](Self::gives_way) to it.
+    pub(crate) fn takes_over_key(&self, cx: &mut Context<'_>, order: &Order) -> bool {
+        let entry = order.entry_key();
+        self.aftermath.was_restored()
+            && !self.sending.contains_key(&entry)
+            && matches!(Activity::find(cx, &entry), Some(Activity::Sent(it)) if self.gives_way(cx, &it, order))
     }
 
     /// Whether the row is only of the question that followed a rejection, which so stands. It does not against an
@@ -141,6 +146,16 @@ impl Order {
         matches!(purpose, Purpose::Row | Purpose::Batch)
             || self.is_way_back()
             || self.place_in_series(false).1 > 1
+    }
+
+    fn is_refund_by_swap(&self) -> bool {
+        self.is_way_back() && self.to.address().is_some_and(|to| to.method != self.from)
+    }
+
+    /// For one that only asks: whether its failure merely leads to the next try, which then stands for it. The command
+    /// puts such questions under keys that nobody may have used.
+    pub(super) fn only_clears_way(&self, purpose: Purpose, is_key_used: bool) -> bool {
+        self.is_refund_by_swap() || purpose == Purpose::Lost && (is_key_used || self.may_be_try(purpose))
     }
 
     /// Any payment may be a row's first try.

@@ -42,16 +42,19 @@ impl Invoice {
         Err(Refusal::Invalid(cause))
     }
 
-    /// The invoice, if a payment to `to` of exactly `amount` would pay it.
+    /// The invoice, if a payment to `to` of exactly `amount` would pay it. One that `was_paid` before a restore came in time.
     pub(crate) fn payable(
         cx: &mut Context<'_>,
         to: &Address,
         id: Id,
         amount: Option<Total>,
+        was_paid: bool,
     ) -> Result<Box<Self>, Unpayable> {
         let invoice =
             Self::find(cx, to.account, id).filter(|it| it.address == *to).ok_or(Unpayable::Unknown)?;
-        invoice.check_open()?;
+        if !(was_paid && invoice.state == InvoiceState::Expired) {
+            invoice.check_open()?;
+        }
         if amount.is_some() && amount == invoice.due() { Ok(invoice) } else { Err(Unpayable::OtherAmount) }
     }
 

@@ -24,7 +24,7 @@ pub(crate) enum Repeat {
     Undecided,
     /// The operator says that they made it, so it is made again.
     Resumed,
-    /// A swap to this node that is tried at today's price. If that fails, only the operator can say.
+    /// A swap or an invoice's payment to this node, which is tried on today's terms. If that fails, only the operator can say.
     Tried,
 }
 
