@@ -13,3 +13,4 @@ Second readers who had written none of these read them, and ran nothing.
 | The world asks again after a jump of time, and counts only meetings with a hub that has accepted its loss | As strict | |
 | The world looks for a doubt only once the node commits, and excuses a peer that was removed | Weaker at first, and as strict in the reader's forms | |
 | [A spent hold excuses a reimbursement](seeds-of-money.md#the-changes-to-the-checks), and [a kill excuses a bill](seeds-that-wait.md#a-bill-fails-for-want-of-its-store) | Weaker | Neither was kept |
+| Three scripts have the operator decide a listed row to the same node | Weaker. They decided before the retry, so none tried it while the row was listed | Each retries before the decision too, as the reader asked |

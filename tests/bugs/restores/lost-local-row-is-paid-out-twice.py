@@ -8,6 +8,7 @@ from frame import run
 from operators import Network
 from releases import open_bureau
 from restores import back_up_once, restore_site
+from unbacked import decide_all
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
@@ -30,6 +31,9 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
             "remittance", "paid-out", first, "--account", "bureau", "--reference", "s"
         ).code
 
+    def others() -> list[int]:
+        return [take(it["id"], "another") for it in a.get("/v1/accounts/bureau/remittances")["reviews"]]
+
     back_up_once(a)
     said = [pay()]
     first = a.get("/v1/accounts/firm/payments?key=may%2Fbruno")["id"]
@@ -39,8 +43,13 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     said += ["restore", pay(), pay_out()]
     a.must("restore", "--finish")
     said += ["finish", pay("--retry-failed"), pay_out()]
-    taken = [take(it["id"], "another") for it in a.get("/v1/accounts/bureau/remittances")["reviews"]]
-    return 200 not in taken, f"expected nothing left to pay out; saw {said}, and another clerk's takes get {taken}"
+    taken = others()
+    decide_all(a, "--charge")
+    said += ["charge", pay("--retry-failed"), pay_out()]
+    taken += others()
+    return 200 not in taken and a.balance("firm") == 400, (
+        f"expected nothing left to pay out; saw {said}, another clerk's takes get {taken}, and the firm has {a.balance('firm')}"
+    )
 
 
 run(case)

@@ -1,11 +1,12 @@
 """A payroll's row changes currency on its way to a bureau at the same node, which takes it. A restore loses that.
 
-Its repeat only asks, so its retry has another id. No clerk may take that before the operator has released it.
+The operator fails its repeat, so its retry has another id. No clerk may take that before the operator has released it.
 """
 
 from frame import run
 from operators import Network, carries, link, need
 from restores import back_up_once, restore_site
+from unbacked import decide_all
 
 
 def case(net: Network, _control: bool) -> tuple[bool, str]:
@@ -31,11 +32,13 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     a.must("token", "reset")
     pay()
     a.must("restore", "--finish")
+    early = take(pay("--retry-failed"))
+    decide_all(a, "--send")
     again = pay("--retry-failed")
     held = take(again)
     a.run("review", "release", again, "--account", "bureau")
     takes = held, take(again)
-    return takes == (400, 200), f"expected a take to need the operator's release; saw {takes}"
+    return early != 200 and takes == (400, 200), f"expected a take to need the operator's release; saw {early}, {takes}"
 
 
 run(case)

@@ -1,22 +1,24 @@
 """A row to the same node is mistyped as 1000, is refused for lack of funds, and is paid as 100. The firm then pays in at the hub.
 
 A restore loses all that, and each run is repeated in order, "a failed one too". The control leaves out the deposit.
-With --elsewhere the corrected row goes to another node.
+The operator says that the listed row was not paid. With --elsewhere the corrected row goes to another node. With --late
+it does too, and the operator's word comes two days after the finish.
 """
 
 import sys
 
 from firm import open_account
 from frame import run
-from operators import Network, carries, need
+from operators import Clock, Network, carries, need
 from restores import back_up_once, restore_site
+from unbacked import decide_all
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     a, b = net.line(2)
     open_account(a, "firm", "500")
     (here, _), (there, _) = open_account(a, "bruno"), open_account(b, "bruno")
-    right = there if "--elsewhere" in sys.argv else here
+    right = there if "--elsewhere" in sys.argv or "--late" in sys.argv else here
 
     def pay(to: str, amount: int, *more: str) -> int:
         file = f"key,to,amount\nbruno,{to},{amount} USD\n".encode()
@@ -36,8 +38,19 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     need("the books", lambda: carries(a, b) and a.get("/v1/books")[0]["reconciled"], 60)
     exits += [pay(here, 1000), pay(right, 100)]
     a.must("restore", "--finish")
+    if "--late" in sys.argv:
+        need("the hub's count", lambda: "--all-repeated" not in a.run("status").out)
+        Clock(a).set_ahead(2 * 86_400)
+        a.restart()
+        need("the link", lambda: carries(a, b) and a.quote(there, "1"), 60)
+    else:
+        exits.append(pay(right, 100, "--retry-failed"))
+    early = arrived()
+    decide_all(a, "--send")
     exits.append(pay(right, 100, "--retry-failed"))
-    return arrived() == 100, f"expected the payee to have 100; saw {arrived()}, after the exits {exits}"
+    return early in (0, 100) and (arrived(), a.balance("firm")) == (100, 400 if control else 2400), (
+        f"expected the payee to have 100 from the firm; saw {arrived()}, and it has {a.balance('firm')}, after the exits {exits}"
+    )
 
 
 run(case)
