@@ -210,3 +210,16 @@ One lane of 322 makes the miss: without its account the index is 0.990. The acco
 But the meter counts a grant when it is ordered. It saw only the 157, gave the lane a share of 20 in that, and scored it 7.8.
 
 So each lane's savings fall due on their own clock (`Savings::add`), and a lane can be up to 2.4 s ahead of the others. That weighs most on a lender that has only just been repaid, since it has no earlier grants to even the ratio out. It is the cause that was seen on operators' 1008.
+
+One rule was tried and not kept: when any lane's savings fall due, `save` pays every lane's, but for those that an advance is making up. Each cell is one simulated run: the index, and the longest unfair wait.
+
+| Run | Without | With the rule |
+|---|---|---|
+| Default limits, 802 | **0.867**, 22 s | 0.980, 22 s |
+| Default limits, fresh 1201 | 0.995, 16 s | 0.996, 21 s |
+| Default limits, fresh 1202 | 0.990, 17 s | 0.989, 17 s |
+| `shared-capital-looks-unfair` | 0.991, 2.5 s | 0.988, 2.6 s |
+
+The figures for 1201 and 1202 without the rule are of 990fa8e7, a few commits earlier. It gives 0.993 on both 1203 and 1204, and 29c1ea05 gives 0.996 on each of 1201 to 1203.
+
+Four runs cannot tell a cure from a run that has moved, and the rule has no unit test. It cuts other lanes' saving short, and a lane whose savings reach a packet is still paid ahead of the rest.
