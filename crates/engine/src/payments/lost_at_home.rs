@@ -19,7 +19,7 @@ use super::quotes::LIFETIME as QUOTE_LIFETIME;
 use super::receipts::check_at_hand;
 use super::seals::QUOTE_EXPIRED;
 use super::sending::Sending;
-use super::{Payments, Progress};
+use super::{Payments, Progress, TryKey};
 use crate::accounts::Free;
 use crate::business::{FirmQuote, QuoteId};
 use crate::failure::{Failure, INHERITED};
@@ -97,6 +97,11 @@ impl Payments {
             || sending.awaits_repeat(&self.aftermath))
         {
             return Ok(());
+        }
+        // Repeats come in their order, so no lost try follows this. After the finish, one may have yet to be booked.
+        if self.aftermath.is_restoring() {
+            let order = &self.sending[&key].progress.payment.order;
+            TryKey::of(&order.key).stop_row(cx, order.account);
         }
         Err(Refusal::Busy(
             "it may have been paid before the restore: ask again once the operator has decided it",
@@ -236,6 +241,8 @@ impl Host<'_> {
     ) {
         self.parts.accounts.charge(cx, account, from, cost);
         self.parts.books.recover(cx, from, cost);
+        // Both sides move the position here, so the cost must not move it again as a change of what is unexplained.
+        self.parts.books.note_found((from, -cost));
         self.take_over_charge(cx, (account, to), proceeds);
         self.parts.prices.note_lost_swaps(from, Signed::from(cost).0);
         self.parts.prices.note_lost_swaps(to, (-proceeds).0);

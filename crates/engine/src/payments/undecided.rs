@@ -86,7 +86,8 @@ impl Payments {
             return Err(Refusal::NotFound(format!("no payment {id} waits for a decision")));
         };
         let Order { account, key, .. } = sending.progress.payment.order.clone();
-        if sending.is_made_again_by_charge(self.secrets.home) && cx.journal.is_restoring() {
+        let is_outside = sending.progress.outside.is_some();
+        if is_outside && sending.is_made_again_by_charge(self.secrets.home) && cx.journal.is_restoring() {
             return Err(Refusal::Invalid(
                 "it goes to this node, and is decided after `tallow restore --finish`".into(),
             ));
@@ -146,10 +147,9 @@ impl Sending {
         self.awaits_decision() || self.progress.is_undecided_at_home()
     }
 
-    /// For an outside payment. Its receipt was lost with it, so a charge alone would reach nobody.
+    /// Its receipt was lost with it, so a charge alone would reach nobody.
     pub(super) fn is_made_again_by_charge(&self, home: NodeId) -> bool {
-        self.progress.outside.is_some() && self.progress.is_undecided_at_home()
-            || self.awaits_decision_at(home)
+        self.progress.is_undecided_at_home() || self.awaits_decision_at(home)
     }
 
     /// Whether it goes to one of this node's own pointers, and was listed when it was asked for.
