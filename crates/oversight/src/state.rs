@@ -142,10 +142,15 @@ impl<K: Keeper> Oversight<K> {
 
     /// `scope` is as in [`Meaning::keyed`].
     pub fn key_state(&self, cx: &mut Context<'_>, scope: &EntryKey) -> KeyState<'_> {
-        if let Some(kept) = self.waiting.with_key(scope).and_then(Waiting::kept) {
-            return KeyState::Waits(kept);
+        match self.rejection_of(cx, scope) {
+            Some(id) => KeyState::Rejected(id),
+            None => self.requests_with_key(*scope).next().map_or(KeyState::Free, KeyState::Waits),
         }
-        self.rejection_of(cx, scope).map_or(KeyState::Free, KeyState::Rejected)
+    }
+
+    /// Oldest first. Only release 7ee4699c let more than one wait.
+    pub fn requests_with_key(&self, scope: EntryKey) -> impl Iterator<Item = Kept<'_>> {
+        self.waiting.with_key(scope).filter_map(Waiting::kept)
     }
 
     pub(crate) fn rejection_of(&self, cx: &mut Context<'_>, scope: &EntryKey) -> Option<Name> {
@@ -291,7 +296,8 @@ impl<K: Keeper> Oversight<K> {
         };
         // A repeat gets the id of the first, even if the allowance has room by now.
         let deed = deed();
-        let first = self.waiting.with_identity(identity(caller, &meaning, deed.as_ref())).map(|it| it.id);
+        let first =
+            self.waiting.with_identity(identity(caller, &meaning, deed.as_ref())).next().map(|it| it.id);
         if let Some(id) = first.filter(|id| self.note_repeat(cx, *id)) {
             return Err(Refusal::Waits(id));
         }

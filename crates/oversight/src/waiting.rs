@@ -57,7 +57,8 @@ pub(crate) struct Table {
     approved_in: BTreeMap<Name, Name>,
     /// Those that came with a restore, and wait only for the repeat of a lost decision.
     inherited: BTreeSet<Name>,
-    by_identity: BTreeMap<[u8; 32], Name>,
+    /// Release 7ee4699c let several hedges or write-offs wait under one key.
+    by_identity: BTreeMap<[u8; 32], BTreeSet<Name>>,
     /// How many each token has, and their bytes.
     usage: BTreeMap<Option<Name>, (usize, usize)>,
     /// The rows of each token's files that have yet to be approved, by number.
@@ -156,13 +157,13 @@ impl Table {
         self.by_id.values()
     }
 
-    pub fn with_identity(&self, identity: [u8; 32]) -> Option<&Waiting> {
-        self.get(*self.by_identity.get(&identity)?)
+    pub fn with_identity(&self, identity: [u8; 32]) -> impl Iterator<Item = &Waiting> {
+        self.by_identity.get(&identity).into_iter().flatten().map(|id| &self.by_id[id])
     }
 
-    pub fn with_key(&self, scope: &[u8; 16]) -> Option<&Waiting> {
+    pub fn with_key(&self, scope: [u8; 16]) -> impl Iterator<Item = &Waiting> {
         // Every payment asks, so this spares most nodes a hash.
-        (!self.by_id.is_empty()).then(|| self.with_identity(identity_of_key(scope)))?
+        (!self.by_id.is_empty()).then(|| self.with_identity(identity_of_key(&scope))).into_iter().flatten()
     }
 
     pub fn after(&self, id: Option<Name>) -> impl Iterator<Item = &Waiting> {
@@ -236,7 +237,7 @@ impl Table {
 
     pub fn insert(&mut self, waiting: Waiting) {
         let (Waiting { id, number, caller, .. }, (count, bytes)) = (&waiting, self.usage(waiting.caller));
-        self.by_identity.insert(waiting.identity(), *id);
+        self.by_identity.entry(waiting.identity()).or_default().insert(*id);
         self.usage.insert(caller.name(), (count + 1, bytes + waiting.size()));
         self.group(&waiting).map(|file| self.files.entry(file).or_default().insert(*number, *id));
         waiting.queue().map(|queue| self.cleared.entry(queue).or_default().insert(*number, *id));
@@ -268,7 +269,10 @@ impl Table {
     fn remove(&mut self, id: Name) -> Option<Waiting> {
         let waiting = self.by_id.remove(&id)?;
         let token = waiting.caller.name();
-        self.by_identity.remove(&waiting.identity());
+        if let Some((identity, mut ids)) = self.by_identity.remove_entry(&waiting.identity()) {
+            ids.remove(&id);
+            self.by_identity.extend((!ids.is_empty()).then_some((identity, ids)));
+        }
         let left = self.usage.remove(&token).filter(|(count, _)| *count > 1);
         self.usage.extend(left.map(|(count, bytes)| (token, (count - 1, bytes - waiting.size()))));
         let group = self.group(&waiting);

@@ -196,15 +196,17 @@ impl Node {
         request: Request,
         id: Name,
     ) -> Result<Option<Reply>, Refusal> {
-        let kept = self.oversight.request(id).expect("it waits");
-        let (at, first) = (kept.at, Request::from_stored(kept.request));
-        if let Some(key) = request.key().map(|(key, _)| key.to_owned()) {
-            if !Self::repeats(cx, request.clone(), first) {
-                return Err(Refusal::KeyReused(key));
-            }
+        if let Some((key, row)) = request.key() {
+            let first = self
+                .oversight
+                .requests_with_key(row)
+                .find(|it| Self::repeats(cx, request.clone(), Request::from_stored(it.request)));
+            let id = first.ok_or_else(|| Refusal::KeyReused(key.into()))?.id;
             let waits = self.oversight.note_repeat(cx, id);
             return if waits { Err(Refusal::Waits(id)) } else { self.take_in(cx, ticket, caller, request) };
         }
+        let kept = self.oversight.request(id).expect("it waits");
+        let (at, first) = (kept.at, Request::from_stored(kept.request));
         let order = first.order().expect("only a payment waits under a payment's key").clone();
         match request {
             Request::Payment { .. } | Request::Remit(..) => Err(Refusal::PaymentWaits(id, order.into())),
