@@ -301,9 +301,12 @@ impl Payments {
     ) -> bool {
         self.has_ended(account, name) && {
             let key = entry_key(KIND, account, name);
-            let payment = ended(cx, &key);
+            let mut payment = ended(cx, &key);
             let recourse = self.recourse_of(cx, &key, &payment);
-            recourse.accepted == Some(minimum) || payment.is_all_back(&recourse)
+            // A minimum that was accepted before the return was awaited has yet to end the wait.
+            payment.is_all_back(&recourse)
+                || recourse.accepted == Some(minimum)
+                    && !(recourse.is_awaited && payment.show_return(&recourse).came_back >= minimum)
         }
     }
 
