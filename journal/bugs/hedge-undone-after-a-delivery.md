@@ -6,5 +6,5 @@
 - **Not built:** Matching a deposit to a hedge by its amount. It would miss one that comes in parts, and a like guess once [misread a real hedge](real-hedge-is-taken-for-an-undoing.md).
 - **Fix:** The desk [records what each side awaits](opposite-hedges-deliveries-free-position-limit.md). A hedge can be undone until its side awaits less than its amount, which proves that some of it has come.
 - **Test:** `makers/hedge-undone-after-a-delivery`, and a test in `prices/hedges.rs`.
-- **Cost:** A delivered hedge can still be undone while larger ones of its side are awaited, so [a real deal on its exact terms](alike-hedges-deliveries-free-position-limit.md) is then taken for its undoing.
-- **Left:** [An undoing after eight more hedges](cancelled-hedges-stay-awaited.md).
+- **Cost:** A delivered hedge can still be undone while others of its side are awaited, so [a real deal on its exact terms](alike-hedges-deliveries-free-position-limit.md) is then taken for its undoing.
+- **Left:** [Some undoings after eight more hedges](cancelled-hedges-stay-awaited.md).

@@ -36,14 +36,14 @@ const tiles = ({ unit, profit, spread, revaluation, hedging, other_income: other
 ];
 
 /** @param {Api.Position} position */
-function positionRow({ asset, long, short, limit, undelivered }) {
+function positionRow({ asset, long, short, limit, undelivered, opposed }) {
   const isShort = Number(short) > 0;
   return [
     asset,
     gauge(isShort ? short : long, limit),
     signed(isShort ? `-${short}` : long),
     money(limit),
-    signed(undelivered),
+    [signed(undelivered), Number(opposed) > 0 && el("span.note", " and ", money(opposed), " each way")],
     asset !== risk?.unit && [
       button("Bought", "buy", asset, `Record a purchase of ${asset}`),
       button("Sold", "sell", asset, `Record a sale of ${asset}`),

@@ -16,7 +16,7 @@ pub(crate) struct Desk {
     pub undelivered: BTreeMap<Name, i128>,
     /// What has yet to move in both directions, for hedges of opposite sides. It cancels out in `undelivered`.
     pub opposed: BTreeMap<Name, i128>,
-    /// Each asset's last few hedges, each for as long as all of it may be undelivered. The oldest is first.
+    /// Each asset's last few hedges, each for as long as any of it may be undelivered. The oldest is first.
     pub undoable: Vec<Undoable>,
     /// By the unit that the maker had at the time.
     pub made: BTreeMap<Name, Made>,
@@ -67,9 +67,13 @@ impl Desk {
         Signed(self.undelivered.get(&asset).copied().unwrap_or_default())
     }
 
+    pub(super) fn opposed_of(&self, asset: Name) -> i128 {
+        self.opposed.get(&asset).copied().unwrap_or_default()
+    }
+
     /// What has yet to be withdrawn, which is below zero, and what has yet to be deposited.
     pub(super) fn awaited(&self, asset: Name) -> (i128, i128) {
-        let (net, opposed) = (self.undelivered_of(asset).0, self.opposed.get(&asset).copied().unwrap_or(0));
+        let (net, opposed) = (self.undelivered_of(asset).0, self.opposed_of(asset));
         (net.min(0) - opposed, net.max(0) + opposed)
     }
 
@@ -90,10 +94,20 @@ impl Desk {
         let (out, into) = self.awaited(asset);
         let delivered = change.clamp(out, into);
         self.revise(asset, (delivered, 0));
-        // Money does not say which hedge it delivers, but some has come of any that is larger than what is left.
+        // Money does not say which hedge it delivers, or whether it delivers any.
         let (out, into) = self.awaited(asset);
-        self.undoable.retain(|it| it.asset != asset || it.sides.0 != 0 && (out..=into).contains(&it.sides.0));
+        self.undoable.retain(|it| it.asset != asset || it.sides.0.clamp(out, into) != 0);
         delivered
+    }
+
+    /// Whether this is all that is awaited in its direction for hedges that are not listed as undoable. Only the sum is
+    /// left of those: the older ones, and those of release 7ee4699c.
+    pub(super) fn is_unlisted_sum(&self, asset: Name, amount: i128) -> bool {
+        let sides = self.undoable.iter().flat_map(|it| [(it.asset, it.sides.0), (it.against, it.sides.1)]);
+        let listed: i128 =
+            sides.filter(|it| it.0 == asset && (it.1 > 0) == (amount > 0)).map(|it| it.1).sum();
+        let (out, into) = self.awaited(asset);
+        amount != 0 && listed + amount == if amount > 0 { into } else { out }
     }
 }
 

@@ -152,15 +152,17 @@ impl Positions {
         if against == unit {
             hedge.counted = hedge.still_to_move();
         }
+        let counted = if against == unit { hedge.counted } else { change };
+        if self.desk.is_unlisted_sum(asset, -other) {
+            return [(asset, vec![(-other, 0)]), (against, vec![(-counted, 0)])];
+        }
+        let undoable = &mut self.desk.undoable;
         let own = Vec::from_iter((0..undoable.len()).filter(|place| undoable[*place].asset == asset));
         if own.len() >= MOST_UNDOABLE {
             undoable.remove(own[0]);
         }
         undoable.push(hedge);
-        [
-            (asset, vec![(0, other)]),
-            (against, vec![(0, if against == unit { hedge.counted } else { change })]),
-        ]
+        [(asset, vec![(0, other)]), (against, vec![(0, counted)])]
     }
 
     /// Takes back what a hedge counted in the unit, and counts those from `place` on as they would have been without it.
@@ -436,6 +438,25 @@ mod tests {
         let right = [Buy("EUR", "USD", 80), Hub("EUR", 30), Hub("EUR", 50)];
         let mended = [&PAID[..], &right, &[Buy("EUR", "USD", -800)]].concat();
         assert_eq!(desk_after(&mended), desk_after(&[&PAID[..2], &right].concat()));
+    }
+
+    #[test]
+    fn a_slip_is_undone_after_other_money_has_moved() {
+        for right in [0, 80, 8000] {
+            let hedge = Vec::from_iter((right > 0).then_some(Buy("EUR", "USD", right)));
+            let rest = [Hub("EUR", right + 1), Buy("EUR", "USD", -800)];
+            let [euros, ..] = desk_after(&[&[Buy("EUR", "USD", 800)], &hedge[..], &rest].concat());
+            assert_eq!(euros, (right, -1, 0));
+        }
+    }
+
+    #[test]
+    fn a_slip_is_undone_after_it_has_left_the_list() {
+        for sign in [1, -1] {
+            let rights = [Buy("EUR", "USD", 10 * sign); MOST_UNDOABLE];
+            let [slip, undo] = [800, -800].map(|it| [Buy("EUR", "USD", it * sign)]);
+            assert_eq!(desk_after(&[&slip[..], &rights, &undo].concat()), desk_after(&rights));
+        }
     }
 
     /// The model adds up swaps and deals. Each side of a deal is delivered at any later time, whole or in parts.

@@ -92,6 +92,9 @@ pub struct PositionView {
     /// What hedges have bought and has yet to be deposited. Below zero, it has yet to be withdrawn.
     #[serde(default)]
     pub undelivered: Signed,
+    /// Hedges of opposite sides await this much more in each direction. It cancels out in `undelivered`.
+    #[serde(default)]
+    pub opposed: Total,
 }
 
 impl Counters {
@@ -151,7 +154,15 @@ impl RiskView {
             let limit = settings.position_limit(asset);
             let quantity = risk.position(asset);
             let undelivered = risk.positions.desk.undelivered_of(asset);
-            PositionView { asset, long: positive(quantity), short: positive(-quantity), limit, undelivered }
+            let opposed = positive(risk.positions.desk.opposed_of(asset));
+            PositionView {
+                asset,
+                long: positive(quantity),
+                short: positive(-quantity),
+                limit,
+                undelivered,
+                opposed,
+            }
         };
         let positions = Vec::from_iter(assets.into_iter().map(position));
         let at_stake =

@@ -130,8 +130,9 @@ pub async fn prices(node: &Node) -> anyhow::Result<()> {
 }
 
 fn risk(RiskView { unit, loss, loss_budget, paused, positions, .. }: &RiskView) -> String {
-    let rows = positions.iter().map(|it| row![it.asset, it.long, it.short, it.limit, it.undelivered]);
-    let positions = table(["asset", "long", "short", "limit", "undelivered"], rows);
+    let rows =
+        positions.iter().map(|it| row![it.asset, it.long, it.short, it.limit, it.undelivered, it.opposed]);
+    let positions = table(["asset", "long", "short", "limit", "undelivered", "opposed"], rows);
     let paused = if *paused { "Its quotes are pulled, until `tallow maker resume`.\n\n" } else { "" };
     format!("\n\nThis maker has lost {loss} of its budget of {loss_budget} {unit}.\n\n{paused}{positions}")
 }
