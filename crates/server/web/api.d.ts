@@ -142,7 +142,14 @@ declare namespace Api {
     paused: boolean;
     positions: Position[];
   };
-  type Position = { asset: string; long: Amount; short: Amount; limit: Amount; undelivered: Amount; opposed: Amount };
+  type Position = {
+    asset: string;
+    long: Amount;
+    short: Amount;
+    limit: Amount;
+    undelivered: Amount;
+    opposed: Amount;
+  };
   type Trade = { at: number; swaps: number; from: string; to: string } & Record<
     "bought" | "sold" | "spread",
     Amount
