@@ -154,7 +154,7 @@ pub enum Request {
         wait: Duration,
     },
     /// Approves a [`Request::PayUrl`] whose approval has answered [`Reply::Unresolved`]. Only within [`Request::By`].
-    ApproveResolved(Name, Box<StreamDetails>),
+    ApproveResolved(tallow_oversight::Request, Box<StreamDetails>),
     /// A page of them, which may be empty though more follow. Answers [`Reply::WaitingPayments`].
     WaitingPayments {
         account: Name,

@@ -90,7 +90,7 @@ impl Hub {
                 self.ledger.oversight.staff().get(*name).is_some()
             }
             // It is of a token or the policy, or has ended. Any other is noted as it is carried out.
-            Request::Oversight(oversight::Request::Approve(id)) => {
+            Request::Oversight(oversight::Request::Approve(id) | oversight::Request::ApproveAgain(id)) => {
                 self.ledger.oversight.request(*id).is_none()
             }
             Request::Oversight(request) => matches!(

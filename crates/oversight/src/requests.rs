@@ -14,6 +14,8 @@ use crate::{
 
 const PAGE: usize = 100;
 const OWN_REQUEST: &str = "nobody may approve their own request";
+const INHERITED: &str = "it waited in the backup, and may have been rejected or cancelled since. Only if you had approved it \
+    before the restore, repeat that with `tallow approve --again`, or `again=true`. Otherwise it must be asked for again";
 
 /// The first two are stored while they wait.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub enum Request {
     Approval(Name),
     Approve(Name),
     Reject(Name),
+    /// Its approver says that it repeats an approval which a restore has lost.
+    ApproveAgain(Name),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +100,7 @@ impl<K: Keeper> Oversight<K> {
     fn need(&self, request: &Request) -> Need {
         match *request {
             Request::Tokens | Request::Overview { .. } | Request::Approval(_) => Need::NOTHING,
-            Request::Approve(_) => Need::one(Role::Approver),
+            Request::Approve(_) | Request::ApproveAgain(_) => Need::one(Role::Approver),
             Request::Reject(_) => Need::ANYBODY,
             Request::RevokeToken(_) => Need::one(Who::Admin),
             Request::SetToken { name, token: NamedToken { hash, roles }, .. } => {
@@ -170,7 +174,10 @@ impl<K: Keeper> Oversight<K> {
             }
             Request::Overview { after, file } => Reply::Overview(self.overview(cx, after, file)?.into()),
             Request::Approval(id) => shown(self.find(cx, id)?),
-            Request::Approve(id) if let Some(file) = self.waiting.file(id) => {
+            Request::Approve(id) if self.waiting.awaits_lost_decision(id) => {
+                return Err(Refusal::Invalid(INHERITED.into()));
+            }
+            Request::Approve(id) | Request::ApproveAgain(id) if let Some(file) = self.waiting.file(id) => {
                 shown(self.decide_file(cx, caller, file, ApprovalState::Approved)?)
             }
             Request::Reject(id) if let Some(file) = self.waiting.file(id) => {
@@ -180,7 +187,7 @@ impl<K: Keeper> Oversight<K> {
                 shown(self.reject(cx, id, caller.name()))
             }
             Request::Reject(id) => shown(self.repeat(cx, id, ApprovalState::Rejected)?),
-            Request::Approve(id) => match self.waiting.get(id).cloned() {
+            Request::Approve(id) | Request::ApproveAgain(id) => match self.waiting.get(id).cloned() {
                 None => shown(self.repeat(cx, id, ApprovalState::Approved)?),
                 Some(waiting) if waiting.caller.name() == caller.name() => {
                     return Err(Refusal::Forbidden(OWN_REQUEST.into()));
@@ -321,7 +328,12 @@ impl<K: Keeper> Oversight<K> {
         let waiting =
             self.waiting.get(id).map(Waiting::shown).or_else(|| self.waiting.file(id)).map(Notice::Approval);
         match waiting.or_else(|| K::find(cx, &key_of(id))) {
-            Some(Notice::Approval(approval)) => Ok(approval),
+            Some(Notice::Approval(mut approval)) => {
+                if self.waiting.awaits_lost_decision(id) {
+                    approval.details.insert(0, INHERITED.into());
+                }
+                Ok(approval)
+            }
             _ => Err(Refusal::NotFound(format!("there is no approval {id}"))),
         }
     }

@@ -175,7 +175,7 @@ impl<K: Keeper> Oversight<K> {
 
     /// Books that were lost may have decided on what waits in these, so a restore cancels it all. If the approval of a
     /// request `moves_money`, its repeat must book that. So such a one is inherited: it keeps its id and its key until the
-    /// restore is finished, but no approver is asked about it.
+    /// restore is finished, but no approver is asked about it, and only [`crate::Request::ApproveAgain`] carries it out.
     pub fn start(&mut self, cx: &mut Context<'_>, moves_money: impl Fn(&[u8]) -> bool) {
         if cx.journal.has_accepted_loss() {
             self.cancel(cx, |it| {
@@ -190,17 +190,10 @@ impl<K: Keeper> Oversight<K> {
         }
     }
 
-    /// An inherited request that is made again is wanted still, and so waits as any other. Returns whether it waits.
+    /// An inherited request gives way to its repeat, which is a new ask by whoever makes it. Returns whether it still waits.
     pub fn note_repeat(&mut self, cx: &mut Context<'_>, id: Name) -> bool {
-        if self.waiting.inherited().contains(&id) {
-            self.write(cx, Record::Inherited(id, false));
-            if self
-                .waiting
-                .get(id)
-                .is_some_and(|it| it.is_of_former_admin(self.admin) && it.cleared_by.is_none())
-            {
-                self.give_up(cx, &[id], ApprovalState::Cancelled);
-            }
+        if self.waiting.awaits_lost_decision(id) {
+            self.give_up(cx, &[id], ApprovalState::Cancelled);
         }
         self.waiting.get(id).is_some()
     }
@@ -281,7 +274,10 @@ impl<K: Keeper> Oversight<K> {
             match self.key_state(cx, &key.scope) {
                 KeyState::Free => {}
                 KeyState::Waits(first) if first.meaning.key.as_ref() == Some(key) => {
-                    return Err(Refusal::Waits(first.id));
+                    let id = first.id;
+                    if self.note_repeat(cx, id) {
+                        return Err(Refusal::Waits(id));
+                    }
                 }
                 KeyState::Waits(_) => return Err(Refusal::KeyReused(key.text.clone())),
                 KeyState::Rejected(id) => return Err(Refusal::Rejected(id)),

@@ -46,8 +46,9 @@ pub struct Kept<'a> {
 }
 
 /// A token, its file, and the approval that these rows have had already. Rows come back from an approval in their order,
-/// and join no others. So no id ever stands for a row that it did not stand for when it was shown.
-type Group = (Option<Name>, String, Option<Name>);
+/// and join no others. So no id ever stands for a row that it did not stand for when it was shown. The last says whether they
+/// are inherited, since those must not be approved along with a new row.
+type Group = (Option<Name>, String, Option<Name>, bool);
 
 /// All but the first three follow from them.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -134,7 +135,12 @@ impl Waiting {
 impl Table {
     fn group(&self, it: &Waiting) -> Option<Group> {
         let row = it.meaning.row.as_ref().filter(|_| it.cleared_by.is_none())?;
-        Some((it.caller.name(), row.file.clone(), self.approved_in.get(&it.id).copied()))
+        Some((
+            it.caller.name(),
+            row.file.clone(),
+            self.approved_in.get(&it.id).copied(),
+            self.inherited.contains(&it.id),
+        ))
     }
 
     pub fn approved_in(&self) -> &BTreeMap<Name, Name> {
@@ -146,7 +152,17 @@ impl Table {
     }
 
     pub fn set_inherited(&mut self, id: Name, is_inherited: bool) {
+        let file = self.approved_in.get(&id).copied();
+        let Some(row) = self.remove(id) else { return };
         _ = if is_inherited { self.inherited.insert(id) } else { self.inherited.remove(&id) };
+        self.approved_in.extend(file.map(|file| (id, file)));
+        self.insert(row);
+    }
+
+    /// Whether this request or file is inherited, and has not been approved since.
+    pub fn awaits_lost_decision(&self, id: Name) -> bool {
+        let id = last_row_of(id).unwrap_or(id);
+        self.inherited.contains(&id) && self.by_id[&id].cleared_by.is_none()
     }
 
     pub fn get(&self, id: Name) -> Option<&Waiting> {
@@ -262,8 +278,8 @@ impl Table {
     }
 
     pub fn end(&mut self, id: Name) {
-        self.inherited.remove(&id);
         self.remove(id);
+        self.inherited.remove(&id);
     }
 
     fn remove(&mut self, id: Name) -> Option<Waiting> {

@@ -41,7 +41,7 @@ impl Node {
         match request {
             Request::By(_, request) | Request::Provided(_, request) => self.takes_power_away(request),
             // Any other is of a token or the policy, or has ended and no longer shows what it was. A file only pays.
-            Request::Oversight(Oversight::Approve(id)) => {
+            Request::Oversight(Oversight::Approve(id) | Oversight::ApproveAgain(id)) => {
                 self.oversight.request(*id).map_or(!tallow_oversight::is_file(*id), |it| {
                     self.takes_power_away(&Request::from_stored(it.request))
                 })

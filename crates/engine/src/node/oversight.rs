@@ -74,8 +74,8 @@ impl Node {
                 self.serve_for(cx, ticket, caller, *request)
             }
             Request::Oversight(request) => self.oversee(cx, caller, request, None).map(Some),
-            Request::ApproveResolved(id, details) => {
-                self.oversee(cx, caller, oversight::Request::Approve(id), Some(details)).map(Some)
+            Request::ApproveResolved(approval, details) => {
+                self.oversee(cx, caller, approval, Some(details)).map(Some)
             }
             // It is judged once its changes have been found.
             Request::Apply(proposal) => {
@@ -166,13 +166,15 @@ impl Node {
                 self.check_not_revoked(cx, token.hash)?;
             }
         }
-        if let oversight::Request::Approve(id) = request {
+        if let oversight::Request::Approve(id) | oversight::Request::ApproveAgain(id) = request {
             // Version 4 made rows of payments to URLs, but nobody can ask a URL when a row's turn comes.
             let is_stale = |row: &[u8]| matches!(Request::from_stored(row), Request::PayUrl { .. });
             self.oversight.check_rows(cx, caller, id, is_stale)?;
         }
-        let (only_reads, approves) =
-            (request.only_reads(), matches!(request, oversight::Request::Approve(_)));
+        let (only_reads, approves) = (
+            request.only_reads(),
+            matches!(request, oversight::Request::Approve(_) | oversight::Request::ApproveAgain(_)),
+        );
         let rejected = match request {
             oversight::Request::Reject(id) => Vec::from_iter(self.waiting_under(id)),
             _ => Vec::new(),

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tallow_journal::{Context, EntryKey, Machine, Whereabouts};
+use tallow_oversight::Request::{Approve, ApproveAgain};
 use tallow_wire::{Conn, NetEvent, Time};
 
 use super::{Engine, Node};
@@ -155,7 +156,8 @@ impl Node {
                 needs.review(cx, *account, *id)
             }
             Request::Remit(account, Remit::Return { id, .. }) => needs.return_of(cx, *account, *id),
-            Request::Oversight(tallow_oversight::Request::Approve(id)) | Request::ApproveResolved(id, _)
+            Request::Oversight(Approve(id) | ApproveAgain(id))
+            | Request::ApproveResolved(Approve(id) | ApproveAgain(id), _)
                 if let Some(kept) = self.oversight.request(*id) =>
             {
                 self.list_needs(cx, needs, &Request::from_stored(kept.request))

@@ -64,6 +64,15 @@ pub(super) struct After {
     pub file: Option<Name>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Again {
+    /// It repeats an approval that a restore has lost. A request that waited in the backup is refused without it.
+    #[serde(default)]
+    again: bool,
+}
+
 /// The policy, what is left of its allowances, and who can approve
 #[utoipa::path(get, path = "/v1/policy", responses((status = OK, body = PolicyView)))]
 async fn policy(_: Operator, State(api): Shared) -> Result<Json<PolicyView>, ApiError> {
@@ -105,13 +114,19 @@ async fn approval(_: Operator, State(api): Shared, Path(id): Path<Name>) -> Resu
 /// Approve another's request, which is carried out at once. A repeat does nothing more
 ///
 /// If the request is refused now, the answer is that refusal, and it goes on waiting.
-#[utoipa::path(post, path = "/v1/approvals/{id}/approve", responses((status = OK, body = Approval)))]
-async fn approve(_: Operator, State(api): Shared, Path(id): Path<Name>) -> Result<Json<Approval>, ApiError> {
-    let reply = match api.ask(tallow_engine::Request::Oversight(Request::Approve(id))).await? {
+#[utoipa::path(post, path = "/v1/approvals/{id}/approve", params(Again), responses((status = OK, body = Approval)))]
+async fn approve(
+    _: Operator,
+    State(api): Shared,
+    Path(id): Path<Name>,
+    Query(Again { again }): Query<Again>,
+) -> Result<Json<Approval>, ApiError> {
+    let approval = if again { Request::ApproveAgain } else { Request::Approve };
+    let reply = match api.ask(tallow_engine::Request::Oversight(approval(id))).await? {
         tallow_engine::Reply::Unresolved(order) => {
             let approve = move |details| match details {
-                Some(details) => tallow_engine::Request::ApproveResolved(id, details),
-                None => tallow_engine::Request::Oversight(Request::Approve(id)),
+                Some(details) => tallow_engine::Request::ApproveResolved(approval(id), details),
+                None => tallow_engine::Request::Oversight(approval(id)),
             };
             outside::resolve_for(&api, *order, approve).await?
         }

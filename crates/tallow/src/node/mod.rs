@@ -37,7 +37,7 @@ mod views;
 mod way_back;
 
 use clap::{Args, Subcommand};
-use tallow_oversight::Request::{Approve, Reject};
+use tallow_oversight::Request::Reject;
 
 use crate::oversight::{Approvals, Decision, PolicyAction, TokenAction, new_token, reset_policy};
 use remote::{Node, Remote};
@@ -103,7 +103,7 @@ pub enum NodeCommand {
     /// List the requests that wait for a second person, or show one
     Approvals(At<Approvals>),
     /// Approve others' requests, which are then carried out
-    Approve(At<Decision>),
+    Approve(At<staff::Approving>),
     /// Turn requests down, or take back your own
     Reject(At<Decision>),
     /// Export all the settings as a file, or apply one
@@ -216,9 +216,7 @@ impl NodeCommand {
             Self::Approvals(At { args, remote }) => {
                 remote.run(async |node| args.run(node, &node.format).await)
             }
-            Self::Approve(At { args, remote }) => {
-                remote.run(async |node| args.run(Approve, node, &node.format).await)
-            }
+            Self::Approve(At { args, remote }) => remote.run(async |node| args.run(node).await),
             Self::Reject(At { args, remote }) => {
                 remote.run(async |node| args.run(Reject, node, &node.format).await)
             }

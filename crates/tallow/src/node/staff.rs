@@ -29,6 +29,22 @@ pub struct Actions {
     limit: usize,
 }
 
+#[derive(Args)]
+pub struct Approving {
+    #[command(flatten)]
+    decision: oversight::Decision,
+    /// It repeats an approval that you gave before a restore, which lost it
+    #[arg(long)]
+    again: bool,
+}
+
+impl Approving {
+    pub async fn run(self, node: &Node) -> anyhow::Result<()> {
+        let request = if self.again { Request::ApproveAgain } else { Request::Approve };
+        self.decision.run(request, node, &node.format).await
+    }
+}
+
 impl Overseer for &Node {
     async fn set_token(&mut self, name: Name, terms: TokenTerms) -> anyhow::Result<TokenView> {
         self.client.put(&format!("/v1/tokens/{name}"), &terms).await.map_err(explain)
@@ -51,6 +67,9 @@ impl Overseer for &Node {
             Request::Approval(id) => client.get(&format!("/v1/approvals/{id}")).await.map(Reply::Approval),
             Request::Approve(id) => {
                 client.post(&format!("/v1/approvals/{id}/approve"), &()).await.map(Reply::Approval)
+            }
+            Request::ApproveAgain(id) => {
+                client.post(&format!("/v1/approvals/{id}/approve?again=true"), &()).await.map(Reply::Approval)
             }
             Request::Reject(id) => {
                 client.post(&format!("/v1/approvals/{id}/reject"), &()).await.map(Reply::Approval)

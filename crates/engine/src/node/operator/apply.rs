@@ -54,11 +54,11 @@ impl Applications {
     /// Gives the request back, unless it must wait.
     pub fn let_pass(&mut self, ticket: Ticket, request: Request) -> Option<Request> {
         use business::Request::{ReplaceToken, RetireHub, SetAccount, SetFee};
-        use tallow_oversight::Request::{Approve, SetPolicy};
+        use tallow_oversight::Request::{Approve, ApproveAgain, SetPolicy};
         let may_conflict = matches!(
             request.inner(),
             Request::Change(_)
-                | Request::Oversight(Approve(_) | SetPolicy(_))
+                | Request::Oversight(Approve(_) | ApproveAgain(_) | SetPolicy(_))
                 | Request::LearnRoute(..)
                 | Request::Reopen(..)
                 | Request::Apply(_)
