@@ -30,7 +30,8 @@ def case(net: Network, _: bool) -> tuple[bool, str]:
         ask_as_admin("payouts", {"key": "out", "amount": "10", "to": b.key, "memo": "bruno"}),
         ask_as_admin("payments", {"key": "rent", "amount": "100", "to": bruno}),
     ]
-    dropped, wanted, setting = credit("dropped"), credit("wanted"), a.run("policy", "off").last_line.split()[-1]
+    credit("wanted")
+    dropped, setting = credit("dropped"), a.run("policy", "off").last_line.split()[-1]
     back_up_once(a)
     ann.expect(0, "approve", *lost)
     need("the lost window", lambda: (a.balance("shop"), b.balance("bruno")) == (1390, 110))
@@ -42,14 +43,18 @@ def case(net: Network, _: bool) -> tuple[bool, str]:
     need("the link", lambda: carries(a, b), 60)
 
     at_first = (a.balance("shop"), waiting(a), ann.run("approve", setting).code)
-    repeat = ann.run("approve", *lost)
+    plain = ([ann.run("approve", it).code for it in lost], a.balance("shop"), a.balance("shop", field="reserved"))
+    if plain != ([3] * len(lost), 504, 0):
+        return False, f"a plain approval must be refused and move nothing; saw {plain}"
+    repeat = ann.run("approve", "--again", *lost)
     if repeat.code == 0:
         need("the repeats", lambda: a.balance("shop") <= 1390)
-    credit("wanted")
+    anew = credit("wanted")
     a.must("restore", "--finish")
     listed = [it["id"] for it in waiting(a)]
-    seen = (at_first, repeat.code, ann.run("approve", dropped).code, listed, a.balance("shop"), b.balance("bruno"))
-    expected = ((504, [], 3), 0, 3, [wanted], 1390, 110)
+    late = [ann.run("approve", *word, dropped).code for word in ([], ["--again"])]
+    seen = (at_first, repeat.code, late, listed, a.balance("shop"), b.balance("bruno"))
+    expected = ((504, [], 3), 0, [3, 3], [anew], 1390, 110)
     return seen == expected, f"expected {expected}; saw {seen}, and the repeat said {repeat.err[:200]!r}"
 
 

@@ -52,7 +52,11 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         (approval,) = waiting()
     if corrects:
         pay(new)
-    again = ann.run("approve", approval)
+    if not control:
+        plain = (ann.run("approve", approval).code, a.balance("firm"), is_quiet())
+        if plain != (3, 500, True):
+            return False, f"a plain approval must be refused and move nothing; saw {plain}"
+    again = ann.run("approve", approval, *([] if control else ["--again"]))
     need("the repeat's end", is_quiet)
     a.must("restore", "--finish")
     # Whatever waits is approved, as it was before.
