@@ -14,3 +14,6 @@ Second readers who had written none of these read them, and ran nothing.
 | The world looks for a doubt only once the node commits, and excuses a peer that was removed | Weaker at first, and as strict in the reader's forms | |
 | [A spent hold excuses a reimbursement](seeds-of-money.md#the-changes-to-the-checks), and [a kill excuses a bill](seeds-that-wait.md#a-bill-fails-for-want-of-its-store) | Weaker | Neither was kept |
 | Three scripts have the operator decide a listed row to the same node | Weaker. They decided before the retry, so none tried it while the row was listed | Each retries before the decision too, as the reader asked |
+| Two scripts repeat a lost approval with `--again` | Weaker in one, which did not try `--again` on a change of settings | It does, as the reader asked |
+| The listed rows and the second charge, read again | Weaker in three. A row could be unpaid and not listed, any refusal of a take passed, and a quick refusal allowed another charge | Each has the reader's form, which nobody read again |
+| `loans-skew-short-accounts --core` is expected to fail | Kept whole. [Its run moved](exact-shares.md), and shows an open bug | |

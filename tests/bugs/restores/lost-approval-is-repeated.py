@@ -42,7 +42,7 @@ def case(net: Network, _: bool) -> tuple[bool, str]:
     a.start()
     need("the link", lambda: carries(a, b), 60)
 
-    at_first = (a.balance("shop"), waiting(a), ann.run("approve", setting).code)
+    at_first = (a.balance("shop"), waiting(a), [ann.run("approve", *it, setting).code for it in ([], ["--again"])])
     plain = ([ann.run("approve", it).code for it in lost], a.balance("shop"), a.balance("shop", field="reserved"))
     if plain != ([3] * len(lost), 504, 0):
         return False, f"a plain approval must be refused and move nothing; saw {plain}"
@@ -54,7 +54,7 @@ def case(net: Network, _: bool) -> tuple[bool, str]:
     listed = [it["id"] for it in waiting(a)]
     late = [ann.run("approve", *word, dropped).code for word in ([], ["--again"])]
     seen = (at_first, repeat.code, late, listed, a.balance("shop"), b.balance("bruno"))
-    expected = ((504, [], 3), 0, [3, 3], [anew], 1390, 110)
+    expected = ((504, [], [3, 3]), 0, [3, 3], [anew], 1390, 110)
     return seen == expected, f"expected {expected}; saw {seen}, and the repeat said {repeat.err[:200]!r}"
 
 

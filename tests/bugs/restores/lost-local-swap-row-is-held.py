@@ -3,6 +3,7 @@
 The operator fails its repeat, so its retry has another id. No clerk may take that before the operator has released it.
 """
 
+from at_home import listed_keys
 from frame import run
 from operators import Network, carries, link, need
 from restores import back_up_once, restore_site
@@ -32,13 +33,16 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     a.must("token", "reset")
     pay()
     a.must("restore", "--finish")
-    early = take(pay("--retry-failed"))
+    early = take(pay("--retry-failed")), len(listed_keys(a))
     decide_all(a, "--send")
     again = pay("--retry-failed")
     held = take(again)
     a.run("review", "release", again, "--account", "bureau")
     takes = held, take(again)
-    return early != 200 and takes == (400, 200), f"expected a take to need the operator's release; saw {early}, {takes}"
+    return early == (400, 1) and takes == (
+        400,
+        200,
+    ), f"expected a take to need the operator's release; saw {early}, {takes}"
 
 
 run(case)

@@ -7,6 +7,7 @@ it does too, and the operator's word comes two days after the finish.
 
 import sys
 
+from at_home import listed_keys
 from firm import open_account
 from frame import run
 from operators import Clock, Network, carries, need
@@ -45,10 +46,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         need("the link", lambda: carries(a, b) and a.quote(there, "1"), 60)
     else:
         exits.append(pay(right, 100, "--retry-failed"))
-    early = arrived()
+    was_told = arrived() == 100 or (arrived() == 0 and len(listed_keys(a)) == 1 and exits[-1] != 0)
     decide_all(a, "--send")
     exits.append(pay(right, 100, "--retry-failed"))
-    return early in (0, 100) and (arrived(), a.balance("firm")) == (100, 400 if control else 2400), (
+    return was_told and (arrived(), a.balance("firm")) == (100, 400 if control else 2400), (
         f"expected the payee to have 100 from the firm; saw {arrived()}, and it has {a.balance('firm')}, after the exits {exits}"
     )
 

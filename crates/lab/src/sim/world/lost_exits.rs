@@ -27,6 +27,7 @@ pub struct LostExit {
 /// How things stood when the operator last charged the repeat.
 struct Charge {
     at: Duration,
+    jumped: Duration,
     starts: u32,
     attempts: u32,
     gave_up: bool,
@@ -38,8 +39,9 @@ impl Charge {
         // That count begins 10 s before the time that it is given.
         let had_fault =
             stage.starts(process) != self.starts || stage.faults_since(process, self.at + 10 * SECOND) > 0;
-        let is_late = stage.now() >= self.at + payment.order.timeout_s * SECOND;
-        had_fault && (self.gave_up || is_late && payment.attempts > self.attempts)
+        let waited = stage.now() - self.at + (stage.jumped() - self.jumped);
+        let has_tried = self.gave_up || payment.attempts > self.attempts;
+        had_fault && has_tried && waited >= payment.order.timeout_s * SECOND
     }
 }
 
@@ -101,11 +103,11 @@ impl LostExit {
         // An answer may be lost, and the second try is then refused.
         let process = Process::Node(self.node);
         let charge = async |before: &Payment| {
-            let (at, starts) = (stage.now(), stage.starts(process));
+            let (at, jumped, starts) = (stage.now(), stage.jumped(), stage.starts(process));
             let id = before.order.decision_id();
             let answer = stage.insist(self.node, Request::Decide { id, ruling: CHARGE }).await?;
             let gave_up = answer.is_err_and(|it| it.to_string().contains("could not be made again"));
-            anyhow::Ok(Charge { at, starts, attempts: before.attempts, gave_up })
+            anyhow::Ok(Charge { at, jumped, starts, attempts: before.attempts, gave_up })
         };
         let mut charged = charge(&payment).await?;
         if self.receipt.is_some() {

@@ -163,6 +163,10 @@ impl Stage {
         self.mesh().jump(span);
     }
 
+    pub fn jumped(&self) -> Duration {
+        self.shared.state.borrow().jumped
+    }
+
     /// The treasury leaves this with the node, unless the scenario keeps nodes short.
     pub fn note_banked(&self, node: usize, amount: Total) {
         if self.plan().scenario.network.funding >= 1.0 {
@@ -319,10 +323,10 @@ impl Stage {
         };
         let since = self.now();
         let answer = loop {
-            let (asked_at, before) = (self.now(), self.shared.state.borrow().jumped);
+            let (asked_at, before) = (self.now(), self.jumped());
             let answer =
                 self.shared.state.borrow_mut().ask(&mut self.mesh(), node, request.clone(), is_repeated);
-            let (answer, jumped) = (answer.await.ok(), self.shared.state.borrow().jumped - before);
+            let (answer, jumped) = (answer.await.ok(), self.jumped() - before);
             // A jump has used up its wait, so the node rightly says to ask again.
             let is_cut_short = !jumped.is_zero() && self.now() - asked_at + jumped >= WAIT_FOR_ROW;
             if !(is_repeated && is_cut_short && matches!(answer, Some(Err(Refusal::Unavailable)))) {
