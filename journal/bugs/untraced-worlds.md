@@ -133,3 +133,12 @@ Of the seeds from 3,000,000, 14 failed at 29c1ea05. All are traced, and none los
 `connectors/untraced-worlds --open` runs those that are open, and 2009849.
 
 With the mended checks, one of 400 seeds from 3,200,000 failed at 1af74b21. That is 3200295, which fails alike at 29c1ea05. As in 3015509, its packets had no money, and left with no point that had the payment. Whether its node was then without its keeper was not traced.
+
+## 5,000 more
+
+Two of the seeds from 4,000,000 failed at 60b326a4. In both the node was right, and the check is unchanged.
+
+| Seed | Cause | What the check lacks |
+|---|---|---|
+| 4000818 | The operator charged a payment to the node's own pointer. 0.1 s later every clock jumped past its timeout, so the node said that it could not be made again, and listed it again. A second charge completes it | `decide_all` ignores the answer, and demands that one ruling ends each payment |
+| 4000415 | A replaying hop had the next node forget a fulfilled packet, and paid for it again with its own money. The invoice got it twice, and the payer was charged once. With two checks of the amount skipped, the audit is clean | `bills` counts each condition once, and allows no gift for one that the sender paid for |
