@@ -77,7 +77,7 @@ pub(crate) enum Record {
     Admin(Option<TokenHash>),
     Revoked(TokenHash),
     HasRejected,
-    /// A row, and its file.
+    /// A row, and its file or the mark that stands for it.
     ApprovedIn(Name, Name),
     /// See [`Oversight::start`].
     Inherited(Name, bool),
@@ -193,6 +193,10 @@ impl<K: Keeper> Oversight<K> {
     /// An inherited request gives way to its repeat, which is a new ask by whoever makes it. Returns whether it still waits.
     pub fn note_repeat(&mut self, cx: &mut Context<'_>, id: Name) -> bool {
         if self.waiting.awaits_lost_decision(id) {
+            // The repeat of a lost decision on its file must still reach the other rows.
+            if let Some((rows, mark)) = self.waiting.left_by(id) {
+                rows.into_iter().for_each(|row| self.write(cx, Record::ApprovedIn(row, mark)));
+            }
             self.give_up(cx, &[id], ApprovalState::Cancelled);
         }
         self.waiting.get(id).is_some()

@@ -14,6 +14,8 @@ use crate::{Approval, ApprovalState, Caller, Meaning, Request};
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A file's id is this and that of its last row. So it names no row that is added after an approver has seen it.
 const FILE: &str = "file-";
+/// This and the id of an inherited file's last row mark the rows that it has left behind. A stored format.
+const LEFT_BY: &str = "left-";
 const ROWS_SHOWN: usize = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,7 @@ type Group = (Option<Name>, String, Option<Name>, bool);
 pub(crate) struct Table {
     by_id: BTreeMap<Name, Waiting>,
     /// The id under which a row was last approved. It waits for its turn, or for another approval.
+    /// An inherited row may have a [`LEFT_BY`] mark instead.
     approved_in: BTreeMap<Name, Name>,
     /// Those that came with a restore, and wait only for the repeat of a lost decision.
     inherited: BTreeSet<Name>,
@@ -161,8 +164,25 @@ impl Table {
 
     /// Whether this request or file is inherited, and has not been approved since.
     pub fn awaits_lost_decision(&self, id: Name) -> bool {
-        let id = last_row_of(id).unwrap_or(id);
-        self.inherited.contains(&id) && self.by_id[&id].cleared_by.is_none()
+        let it = self.end_of(id).or_else(|| self.get(id));
+        it.is_some_and(|it| self.inherited.contains(&it.id) && it.cleared_by.is_none())
+    }
+
+    /// If this row's file is named after it: the file's other rows, and the mark by which that id finds them once it is gone.
+    pub fn left_by(&self, id: Name) -> Option<(Vec<Name>, Name)> {
+        let group = self.group(self.get(id)?).filter(|group| marked_by(group).is_none())?;
+        let mut rows = self.files[&group].values().copied();
+        (rows.next_back() == Some(id))
+            .then(|| (rows.collect(), format!("{LEFT_BY}{id}").parse().expect("it is a name")))
+    }
+
+    /// The row after which this file is named, or else the last of those that it has left behind.
+    fn end_of(&self, file: Name) -> Option<&Waiting> {
+        let id = last_row_of(file)?;
+        self.get(id).or_else(|| {
+            let (_, rows) = self.files.iter().find(|(group, _)| marked_by(group) == Some(id))?;
+            self.get(*rows.values().next_back()?)
+        })
     }
 
     pub fn get(&self, id: Name) -> Option<&Waiting> {
@@ -227,7 +247,7 @@ impl Table {
 
     /// Those of the file with this id, in order.
     pub fn rows(&self, file: Name, after: Option<Name>) -> Option<impl Iterator<Item = &Waiting>> {
-        let last = self.get(last_row_of(file)?)?;
+        let last = self.end_of(file)?;
         let first = after.map_or(Some(0), |id| Some(self.get(id)?.number + 1))?;
         let rows =
             self.files[&self.group(last)?].range(first..).take_while(|(number, _)| **number <= last.number);
@@ -304,6 +324,10 @@ fn remove_row<F: Ord>(files: &mut BTreeMap<F, BTreeMap<u64, Name>>, file: Option
         rows.remove(&number);
         files.extend((!rows.is_empty()).then_some((file, rows)));
     }
+}
+
+fn marked_by((_, _, mark, _): &Group) -> Option<Name> {
+    mark.as_ref()?.as_str().strip_prefix(LEFT_BY)?.parse().ok()
 }
 
 pub fn is_file(id: Name) -> bool {
