@@ -1,6 +1,6 @@
 # Random worlds that still fail
 
-**Open.** [Seven seeds of the sweep at 29c1ea05](#20000-more) still fail on that engine.
+**Open.** [23 of the last 20,000 seeds](#the-last-20000) fail.
 
 Four of 1,367 seeds from 620,001 failed, on a build shortly before 9fadaf68. All four pass at 9fadaf68, with no fix, so no script shows them.
 
@@ -130,7 +130,7 @@ Of the seeds from 3,000,000, 14 failed at 29c1ea05. All are traced, and none los
 | 3009140, 3012576, 3015509 | [A bill fails for want of its store](../seeds-that-wait.md#a-bill-fails-for-want-of-its-store) | Open. One excuse was weaker than the check, and its strict form covered none of them |
 | 3008755 | [A bill fails on a line that keeps breaking](../seeds-that-wait.md#a-bill-fails-on-a-line-that-keeps-breaking) | Open. It has no exact excuse |
 
-`connectors/untraced-worlds --open` runs those that are open, and 2009849.
+`connectors/untraced-worlds --open` runs those that are open, 2009849, and some of each kind below.
 
 With the mended checks, one of 400 seeds from 3,200,000 failed at 1af74b21. That is 3200295, which fails alike at 29c1ea05. As in 3015509, its packets had no money, and left with no point that had the payment. Whether its node was then without its keeper was not traced.
 
@@ -142,3 +142,27 @@ Two of the seeds from 4,000,000 failed at 60b326a4. In both the node was right, 
 |---|---|---|
 | 4000818 | The operator charged a payment to the node's own pointer. 0.1 s later every clock jumped past its timeout, so the node said that it could not be made again, and listed it again. A second charge completes it | `decide_all` ignores the answer, and demands that one ruling ends each payment |
 | 4000415 | A replaying hop had the next node forget a fulfilled packet, and paid for it again with its own money. The invoice got it twice, and the payer was charged once. With two checks of the amount skipped, the audit is clean | `bills` counts each condition once, and allows no gift for one that the sender paid for |
+
+## The last 20,000
+
+Of the seeds from 5,000,000, 23 failed at ece702f6. No check was changed for them.
+
+Twelve came with [the fix for a payment to the node's own pointer](unbacked-pointer-payment-at-home-reaches-nobody.md). Once charged, it waits for the backup's store, and is listed again if its 5 s run out. In the eight that were traced the node was right, and no money moved. The checks allow for neither the store nor a jump of the clocks.
+
+| Seeds | Why it was listed again |
+|---|---|
+| 5000225, 5006011, 5006435, 5009893 | The store was failing |
+| 5000345, 5008615 | The clocks jumped past the timeout |
+| 5002373, 5003084 | No point had it within 5 s. The operator is then told no cause |
+| 5012083, 5012161, 5015198, 5018949 | They fail with the same words, and were not traced |
+
+The other eleven were not traced. All but 5019066 fail at 29c1ea05 too.
+
+| Seeds | Shows |
+|---|---|
+| 5000929 | A maker converted once at a stale price |
+| 5001739 | A client is told "the bundle did not arrive" of a packet that was taken, as in 2001981 |
+| 5002045, 5008453, 5019066 | An outside payment, a client's packet or a doubt does not end |
+| 5002914, 5004154, 5006842 | A bill fails with nothing in its way |
+| 5007433, 5017233 | A node can no longer pay another, long after the last fault |
+| 5010279 | A return is not paid, and says that the store is down |
