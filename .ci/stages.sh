@@ -3,7 +3,7 @@
 
 tools=$PWD/target/ci-tools
 # A release never changes, so its program is kept between runs.
-releases=${XDG_CACHE_HOME:-$HOME/.cache}/tallow-releases
+releases=${TALLOW_RELEASES:-${XDG_CACHE_HOME:-$HOME/.cache}/tallow-releases}
 export PATH=$tools/bin:$PATH CARGO_INCREMENTAL=0 TALLOW_BIN=$PWD/target/release/tallow
 export TALLOW_WEED=$PWD/target/conda/bin/weed TALLOW_COMPOSE=$PWD/target/conda/bin/docker-compose
 export TALLOW_OLD=$releases/6e2f396 TALLOW_OLD_BIN=$releases/4724764 TALLOW_PREVIOUS=$releases/0873548
@@ -40,14 +40,14 @@ build_old_releases() {
   mkdir -p "$releases"
   # The first release optimizes at link time, which takes four minutes of one core.
   export CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16
-  for release in 6e2f396 4724764 0873548 7ee4699c; do
+  for release in 6e2f396 4724764 0873548 7ee4699c 40d0345f; do
     [ ! -x "$releases/$release" ] || continue
     git archive --prefix=target/$release/ $release | tar -x
     cargo build --quiet --locked --release --manifest-path target/$release/Cargo.toml -p tallow &&
       mv target/$release/target/release/tallow "$releases/$release" &
   done
   wait
-  ls "$TALLOW_OLD" "$TALLOW_OLD_BIN" "$TALLOW_PREVIOUS" "$TALLOW_RELEASED"
+  ls "$TALLOW_OLD" "$TALLOW_OLD_BIN" "$TALLOW_PREVIOUS" "$TALLOW_RELEASED" "$releases/40d0345f"
 }
 
 # With a loopback of its own, so that no other stage takes its ports.
