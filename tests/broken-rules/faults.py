@@ -252,17 +252,17 @@ PATCHES = [
         """if crate::broken("queue-without-a-window") { Duration::ZERO } else { $0 }""",
     ),
     (
-        "payments/totals.rs",
+        "payments/send/totals.rs",
         "let proven = match self.payment.order.exact() {",
         """$0 _ if crate::broken("believe-what-was-delivered") => Total::ZERO,""",
     ),
     (
-        "payments/totals.rs",
+        "payments/send/totals.rs",
         "tally.delivered.max(proven)",
         """if crate::broken("believe-what-was-delivered") { tally.delivered } else { $0 }""",
     ),
     (
-        "payments/totals.rs",
+        "payments/send/totals.rs",
         "self.mode() != Mode::Whole || order.exact().is_some()",
         """crate::broken("believe-a-part-of-a-whole") || $0""",
     ),
@@ -331,7 +331,7 @@ PATCHES = [
         """$0 if crate::broken("release-before-journalling") { self[id].counters.released = Total::ZERO; }""",
     ),
     (
-        "payments/receiver.rs",
+        "payments/receive/receiver.rs",
         "if delivered < least || arrived == Amount::ZERO || !opened.parts_suffice {",
         """if (delivered < least || !opened.parts_suffice) && !crate::broken("ignore-the-minimum")
             || arrived == Amount::ZERO {""",
@@ -371,12 +371,12 @@ PATCHES = [
         let given = Amount((u128::from(given.0) * chosen / 1000) as u64);""",
     ),
     (
-        "payments/progress.rs",
+        "payments/send/progress.rs",
         "let fee = fee_of(&plan.path);",
         """$0 let slippage = if crate::broken("slip-ninety-times-as-far") { Ppm(slippage.0 * 90) } else { slippage };""",
     ),
     (
-        "payments/orders.rs",
+        "payments/send/orders.rs",
         "let until = cx.now.time + wait;\n        if let Some(sending) = self.sending.get_mut(&key) {",
         """let mut order = order;
         if crate::broken("pay-half-and-call-it-whole") { order.amount.0 /= 2; }

@@ -19,7 +19,7 @@ PATH = re.compile(r"\b(?:crate|super|self)(?=::)(?:::\w+)*(?:::\{[^;]*\}(?=;))?"
 @cache
 def code(file: Path) -> str:
     text = re.split(r"#\[cfg\(test\)\]\nmod tests \{", file.read_text())[0]
-    return re.sub(r"//.*", "", text)
+    return re.sub(r"//.*|pub\(in [\w:]+\)", "", text)
 
 
 def module(file: Path) -> Module:

@@ -27,12 +27,12 @@ use self::policies::Policies;
 pub(crate) use self::posting::Cause;
 use self::reviews::Reviews;
 use crate::books::Load;
+use crate::containers::snapshot::{OrdMap, snapshot};
 use crate::frame::Rejection;
-use crate::refusal::Refusal;
 use crate::settings::{Account, OpenAccounts, twins};
-use crate::snapshot::{OrdMap, snapshot};
 use crate::store::{ClosedAccounts, Record, Sums, group};
-use crate::view::BalanceView;
+use crate::types::refusal::Refusal;
+use crate::types::view::BalanceView;
 
 /// So many idle entries may stay in [`Accounts::under_way`], and spare a busy account a new one for each payment.
 const MAX_IDLE: usize = 1024;

@@ -33,8 +33,8 @@ pub use self::stakes::Charge;
 use self::stakes::Stakes;
 pub use self::unpaid::UnpaidPacket;
 use crate::business::{Earnings, Totals};
+use crate::containers::slots::Slots;
 use crate::settings::Limits;
-use crate::slots::Slots;
 pub use crate::store::{Counters, LaneId};
 use crate::store::{Pair, Party, Record};
 

@@ -9,9 +9,9 @@ use tallow_wire::Conn;
 
 use crate::frame::{BundleId, Rejection, Worth};
 use crate::prices;
-use crate::request::{Output, Refusal, Reply, Ticket};
 use crate::routes::Profile;
-use crate::upstream::{LinkId, Upstream};
+use crate::types::request::{Output, Refusal, Reply, Ticket};
+use crate::types::upstream::{LinkId, Upstream};
 
 /// What must not leave before a record is durable.
 #[derive(Debug)]

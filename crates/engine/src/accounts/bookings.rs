@@ -12,9 +12,9 @@ use tallow_wire::Time;
 
 use super::{Accounts, Cause, Key};
 use crate::business::Review;
-use crate::history::{Activity, Receipt, own_account};
-use crate::statement::Booking;
 use crate::store::{Record, Side, entry_key};
+use crate::types::history::{Activity, Receipt, own_account};
+use crate::types::statement::Booking;
 
 const PACKETS_BOOKED_EVERY: Duration = Duration::from_secs(60);
 

@@ -10,9 +10,9 @@ use tallow_money::{Method, Name, Signed, Total};
 
 use super::Key;
 use crate::business::{Budget, BudgetTerms};
-use crate::event::Event;
 use crate::recount::{Checked, Recount, agree};
 use crate::store::Record;
+use crate::types::event::Event;
 
 #[derive(Debug, Default)]
 pub(crate) struct Budgets {

@@ -10,8 +10,8 @@ use foldhash::HashMap;
 use tallow_money::Name;
 use tallow_wire::{Budget, Time};
 
-use crate::allowance::Allowance;
-use crate::refusal::Refusal;
+use crate::containers::allowance::Allowance;
+use crate::types::refusal::Refusal;
 
 /// The new requests of an account that is over its limit.
 const TRICKLE: Budget = Budget::new(1, 64);

@@ -4,9 +4,9 @@ use tallow_journal::{Context, Urgency};
 use tallow_money::Name;
 
 use crate::business::{FeeSchedule, Policy};
-use crate::refusal::Refusal;
-use crate::snapshot::{OrdMap, snapshot};
+use crate::containers::snapshot::{OrdMap, snapshot};
 use crate::store::Record;
+use crate::types::refusal::Refusal;
 
 /// Only those that differ from the default.
 #[derive(Debug, Default)]

@@ -10,10 +10,10 @@ use tallow_wire::Time;
 use super::{Accounts, Free};
 use crate::books::Books;
 use crate::business::{Review, ReviewState};
-use crate::history::{Activity, Credit, Payment, Payout, PayoutState, Receipt, own_account};
-use crate::refusal::Refusal;
 use crate::settings::Account;
 use crate::store::{Party, Record, Side, Sums, Transfer, entry_key};
+use crate::types::history::{Activity, Credit, Payment, Payout, PayoutState, Receipt, own_account};
+use crate::types::refusal::Refusal;
 
 /// Why money moves. It decides which policies apply, and which row the history gets.
 #[derive(Clone, Copy)]

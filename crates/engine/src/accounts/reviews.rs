@@ -10,11 +10,11 @@ use tallow_wire::PublicKey;
 
 use super::{Accounts, Cause, Key};
 use crate::business::{Id, Review, ReviewCursor, ReviewState};
-use crate::history::{Activity, Payout};
-use crate::refusal::Refusal;
+use crate::containers::snapshot::{OrdMap, snapshot};
 use crate::settings::Account;
-use crate::snapshot::{OrdMap, snapshot};
 use crate::store::{Record, Side, entry_key};
+use crate::types::history::{Activity, Payout};
+use crate::types::refusal::Refusal;
 
 /// An account has no more of these places than it leaves free.
 const MAX_OPEN: usize = 65_536;

@@ -12,7 +12,7 @@ use tallow_wire::Time;
 use utoipa::ToSchema;
 
 use super::{Lane, Load};
-use crate::demand::Refusals;
+use crate::types::demand::Refusals;
 
 /// Refusals that end sooner are a burst.
 const LASTING: Duration = Duration::from_secs(2);

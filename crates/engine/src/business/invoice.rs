@@ -6,7 +6,7 @@ use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use super::Id;
-use crate::address::Address;
+use crate::types::address::Address;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Invoice {

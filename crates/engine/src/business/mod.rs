@@ -67,9 +67,9 @@ pub use self::sheet::BalanceSheet;
 pub use self::staff::{Action, ApiTokens, Role, Tokens};
 pub use self::status::{Disbursement, PaymentStatus, RemittanceState, SignedStatus};
 pub use self::underwriting::{Budget, BudgetTerms, FirmOrder, FirmQuote, Fixed, USUAL_COVER, USUAL_MARGIN};
-use crate::address::Address;
-use crate::order::{Minimum, Mode};
 use crate::prices::NewHedge;
+use crate::types::address::Address;
+use crate::types::order::{Minimum, Mode};
 
 /// What has become of the payouts that a lost hub never answered. The node cannot know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallow_money::{Method, Total};
 
 use super::{Finding, FirmOrder, Id, PayeeDetails, RemittanceState, ReviewCursor, WayBack};
-use crate::address::Address;
+use crate::types::address::Address;
 
 #[derive(Clone, Debug)]
 pub enum Remit {

@@ -6,7 +6,7 @@ use tallow_wire::{PublicKey, WallTime};
 use utoipa::ToSchema;
 
 use super::{Disbursement, Id, PayeeDetails, Payer, key_of_line};
-use crate::address::Address;
+use crate::types::address::Address;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Review {

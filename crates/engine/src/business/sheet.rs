@@ -8,7 +8,7 @@ use tallow_money::{Method, Total, read_optional_sum, read_sum};
 use tallow_wire::Time;
 use utoipa::ToSchema;
 
-use crate::event::Event;
+use crate::types::event::Event;
 
 const AUDIT_EVERY: Duration = Duration::from_secs(1);
 

@@ -6,7 +6,7 @@ use tallow_wire::{NodeId, PublicKey, SecretKey, Signature, WallTime, encode};
 use utoipa::ToSchema;
 
 use super::{Id, PayeeDetails};
-use crate::address::Address;
+use crate::types::address::Address;
 
 const PURPOSE: &str = "status";
 

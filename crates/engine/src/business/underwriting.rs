@@ -6,7 +6,7 @@ use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use super::QuoteId;
-use crate::address::Address;
+use crate::types::address::Address;
 
 /// Two conversions and their relays' fees usually cost less.
 pub const USUAL_COVER: Ppm = Ppm(30_000);

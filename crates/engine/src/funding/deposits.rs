@@ -19,8 +19,8 @@ use super::untraced_payouts::PayoutSearch;
 use crate::accounts::{Accounts, Cause};
 use crate::business::key_of_line;
 use crate::business::{HubDeposit, Id, Review, ReviewState};
-use crate::history::{Credit, Payout, PayoutState, own_account};
 use crate::store::{HubProgress, LostLine, Side, Step, entry_key};
+use crate::types::history::{Credit, Payout, PayoutState, own_account};
 
 /// The wait after the statement's end, so that a trickle of lines shares pages.
 const PACE: Duration = Duration::from_millis(50);

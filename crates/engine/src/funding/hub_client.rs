@@ -26,9 +26,9 @@ use super::rollback::ForkSearch;
 use super::trail::Trail;
 use super::{OwnLine, Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
-use crate::event::Event;
 use crate::store::HubProgress;
 use crate::store::Needs;
+use crate::types::event::Event;
 
 /// The usual time between two batches. Each costs a commit here and at the hub, and wakes the peers that it funds.
 const PACE: Duration = Duration::from_millis(200);

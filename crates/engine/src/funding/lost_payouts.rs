@@ -12,9 +12,9 @@ use super::outbox::key_of;
 use super::trail::Trail;
 use super::{Funding, OwnLine, Parts};
 use crate::business::Id;
-use crate::history::{Payout, PayoutState, own_account};
-use crate::request::Refusal;
 use crate::store::{LostPayout, Memo, Side, entry_key};
+use crate::types::history::{Payout, PayoutState, own_account};
+use crate::types::request::Refusal;
 
 fn memo_of(hub: Name, key: EntryKey) -> Memo<LostPayout> {
     Memo::new(entry_key("lost payout", own_account(), &format!("{hub} {}", Id { bytes: key })))

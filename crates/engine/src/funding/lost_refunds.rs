@@ -11,8 +11,8 @@ use tallow_wire::PublicKey;
 
 use super::refunds::Row;
 use crate::business::key_of_line;
-use crate::history::own_account;
 use crate::store::{DoubtedLines, entry_key};
+use crate::types::history::own_account;
 
 /// With the asset.
 type Sender = (PublicKey, Name);

@@ -21,9 +21,9 @@ use super::trail::Trail;
 use super::{Parts, Record};
 use crate::accounts::{Cause, Free};
 use crate::business::{HubDeposit, Id, Review};
-use crate::history::{Activity, Payout, PayoutState};
 use crate::store::{Loss, PayoutStage, Question, Side, Spill};
-use crate::view::PayoutWait;
+use crate::types::history::{Activity, Payout, PayoutState};
+use crate::types::view::PayoutWait;
 
 /// For one method. A customer may hold no more of these places than it leaves free.
 pub const MAX_PENDING: usize = 20_000;

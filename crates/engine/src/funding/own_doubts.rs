@@ -10,8 +10,8 @@ use tallow_money::{Method, Signed, Total};
 use super::{Funding, OwnLine};
 use crate::accounts::{Accounts, Cause};
 use crate::business::{Id, Review, ReviewState, key_of_line};
-use crate::history::{Payout, own_account};
 use crate::store::{Loss, OwnDoubt, Side, entry_key};
+use crate::types::history::{Payout, own_account};
 
 impl Loss {
     /// Whether such a movement could make good some of what is listed.

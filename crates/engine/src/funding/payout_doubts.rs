@@ -9,9 +9,9 @@ use super::outbox::key_of;
 use super::{Funding, Parts};
 use crate::accounts::{Accounts, Cause};
 use crate::business::{HubDeposit, Id, Review, ReviewState};
-use crate::history::{Payout, PayoutState, own_account};
-use crate::request::Refusal;
 use crate::store::{Needs, PayoutDoubt, Question, Side, entry_key};
+use crate::types::history::{Payout, PayoutState, own_account};
+use crate::types::request::Refusal;
 
 impl Question {
     fn review(self, payout: EntryKey) -> Id {

@@ -16,9 +16,9 @@ use super::Funding;
 use crate::accounts::Accounts;
 use crate::business::key_of_line;
 use crate::business::{HubDeposit, Review};
-use crate::history::{Payout, PayoutState, own_account};
-use crate::request::Refusal;
 use crate::store::{Side, entry_key};
+use crate::types::history::{Payout, PayoutState, own_account};
+use crate::types::request::Refusal;
 
 const MAX_IN_OUTBOX: usize = 16;
 pub const MAX_SENDERS: usize = 4_096;

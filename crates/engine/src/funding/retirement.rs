@@ -12,9 +12,9 @@ use tallow_wire::{PublicKey, WallTime, encode, sha256};
 use super::outbox::key_of;
 use super::{Funding, Parts, Record};
 use crate::business::{Id, LostPayouts};
-use crate::history::{Payout, PayoutState, own_account};
-use crate::request::Refusal;
 use crate::store::{Memo, entry_key};
+use crate::types::history::{Payout, PayoutState, own_account};
+use crate::types::request::Refusal;
 
 /// In a refusal, or to an approver.
 const MAX_NAMED: usize = 20;

@@ -14,8 +14,8 @@ use tallow_wire::WallTime;
 use super::Record;
 use crate::business::key_of_line;
 use crate::business::{Id, Review, ReviewState};
-use crate::history::{Activity, Payout};
 use crate::store::{HubProgress, LostLine, Needs, Step, TrailPage, UntracedOf, entry_key};
+use crate::types::history::{Activity, Payout};
 
 const STEPS_PER_ROW: usize = 1024;
 

@@ -11,7 +11,7 @@ use tallow_money::Name;
 use tallow_wire::PublicKey;
 
 use super::outbox::key_of;
-use crate::history::{Activity, Payout, PayoutState};
+use crate::types::history::{Activity, Payout, PayoutState};
 
 pub struct PayoutSearch {
     read: u64,

@@ -7,7 +7,7 @@ use tallow_money::Name;
 use tallow_wire::{PublicKey, Time};
 
 use super::Node;
-use crate::event::Event;
+use crate::types::event::Event;
 
 const TIME_TO_CONNECT: Duration = Duration::from_secs(5);
 

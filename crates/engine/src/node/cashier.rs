@@ -5,11 +5,11 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::PublicKey;
 
 use crate::accounts::Cause;
-use crate::history::{Activity, Credit, Payout, PayoutState};
 use crate::node::Node;
-use crate::request::{Refusal, Reply, check_key, check_new_key};
 use crate::store::{Side, entry_key};
-use crate::view::{CreditView, PayoutView};
+use crate::types::history::{Activity, Credit, Payout, PayoutState};
+use crate::types::request::{Refusal, Reply, check_key, check_new_key};
+use crate::types::view::{CreditView, PayoutView};
 
 impl Node {
     pub(super) fn credit(
@@ -36,7 +36,7 @@ impl Node {
         let cause = Cause::Credit(&credit, terms);
         self.accounts.try_post(cx, Side::Equity, Side::Customer(account), (method, amount), cause)?;
         let mark = Credit::since_restore(account);
-        if self.payments.aftermath.was_restored() && mark.find(cx).is_none() {
+        if self.payments.restore.was_restored() && mark.find(cx).is_none() {
             mark.write(cx, &true);
         }
         Ok(Reply::Credit(CreditView { credit, reversed: false }))

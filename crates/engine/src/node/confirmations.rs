@@ -11,8 +11,8 @@ use tallow_wire::Time;
 use super::Node;
 use crate::business::{Remit, Request as Business};
 use crate::prices::Adjustment;
-use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::settings::Change;
+use crate::types::request::{Output, Refusal, Reply, Request, Ticket};
 
 /// While the store is down, a `take` waits this long for its sender to record it.
 const SENDER_PATIENCE: Duration = Duration::from_secs(5);
@@ -115,7 +115,7 @@ impl Node {
                 }
                 // A sender that has recorded `taken` shows it to restored books, so no store stops a remittance.
                 (BackedUp::StoreIsDown, Ok(Reply::Review(taken))) if taken.payee.is_some() => {
-                    match self.payments.untold.is_kept_elsewhere(cx, taken.id) {
+                    match self.payments.status_outbox.is_kept_elsewhere(cx, taken.id) {
                         true => Ok(()),
                         false if now < *since + SENDER_PATIENCE => {
                             unheard.insert(taken.id.bytes);
@@ -129,7 +129,7 @@ impl Node {
             self.gate.put_back(Output::Reply(*ticket, outcome.and(reply.clone())));
             false
         });
-        self.payments.untold.watch_only(&unheard);
+        self.payments.status_outbox.watch_only(&unheard);
         *look_at = answers.values().any(Option::is_some).then_some(now + POLL);
     }
 }

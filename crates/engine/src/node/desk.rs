@@ -5,12 +5,12 @@ use tallow_money::Name;
 use tallow_wire::WallTime;
 
 use super::Node;
-use crate::band::Watched;
 use crate::business::{self, Profit, Standing};
-use crate::history::{Activity, own_account};
 use crate::prices::{Early, EarlyMove, EarlyMoves, HedgeSide, NewHedge, Trade};
-use crate::request::{Refusal, Reply, Request, check_key};
 use crate::store::{Memo, entry_key};
+use crate::types::band::Watched;
+use crate::types::history::{Activity, own_account};
+use crate::types::request::{Refusal, Reply, Request, check_key};
 
 fn hedge_key(key: &str) -> EntryKey {
     entry_key("hedge", own_account(), key)
@@ -71,7 +71,7 @@ impl Node {
         }
         let ahead = self.treasury.warnings.moved_ahead_of(new.asset, &new.key).unwrap_or_default();
         let (mut early, mut left) = ([Early::default(); 2], Vec::new());
-        let has_waited = self.payments.aftermath.asked_at.is_some();
+        let has_waited = self.payments.restore.asked_at.is_some();
         for (early, (asset, side)) in early.iter_mut().zip(self.to_deliver(&new)).filter(|_| has_waited) {
             if let Some(mut moves) = early_moves(asset).find(cx) {
                 *early = moves.take(entry, side);

@@ -3,7 +3,7 @@
 use tallow_wire::WallTime;
 
 use super::Node;
-use crate::request::Request;
+use crate::types::request::Request;
 
 impl Node {
     /// What is still open keeps its details in the log, and needs them.

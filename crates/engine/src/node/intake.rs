@@ -9,11 +9,11 @@ use tallow_wire::TokenHash;
 
 use super::Node;
 use crate::business::{Remit, Request as Business};
-use crate::failure::Failure;
-use crate::history::{Payment, PaymentState, Payout, own_account};
 use crate::payments::TryKey;
-use crate::request::{Doubt, Order, Proviso, Refusal, Reply, Request, Ticket, WaitingPayment};
 use crate::store::entry_key;
+use crate::types::failure::Failure;
+use crate::types::history::{Payment, PaymentState, Payout, own_account};
+use crate::types::request::{Doubt, Order, Proviso, Refusal, Reply, Request, Ticket, WaitingPayment};
 
 /// The most waiting requests, of any account, that are read for one page.
 const READ_AT_ONCE: usize = 1024;

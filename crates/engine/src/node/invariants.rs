@@ -6,10 +6,10 @@ use std::fmt;
 use tallow_journal::Machine;
 
 use super::Node;
-use crate::history::Payment;
 use crate::prices;
 use crate::recount::Recount;
 use crate::store::{FundingRecord, HubProgress, Record};
+use crate::types::history::Payment;
 
 impl Node {
     /// Adds up reserves, loads, flights, positions and money from their sources, and names the first total that differs.

@@ -5,8 +5,8 @@ use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 
 use super::Node;
-use crate::request::{Refusal, check_key};
 use crate::store::{Memo, entry_key};
+use crate::types::request::{Refusal, check_key};
 
 impl Node {
     /// Either way the amount is no longer reserved. The lane's loss stays, until that is written off too.

@@ -24,11 +24,11 @@ pub(crate) use self::removed::RemovedPeers;
 pub(crate) use self::seed::Unstarted;
 use crate::accounts::Cause;
 use crate::books::{Lane, LaneId};
-use crate::history::own_account;
 use crate::node::Node;
-use crate::request::{Output, Refusal, check_key};
 use crate::settings::{Account, Change, Peer, Settings};
 use crate::store::{Memo, Record, Side, entry_key};
+use crate::types::history::own_account;
+use crate::types::request::{Output, Refusal, check_key};
 
 impl Node {
     pub(super) fn change(&mut self, cx: &mut Context<'_>, change: Change) -> Result<(), Refusal> {

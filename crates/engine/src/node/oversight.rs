@@ -13,10 +13,10 @@ use tallow_wire::WallTime;
 pub(super) use self::rows::Turns;
 use super::Node;
 use crate::business::{Action, Tokens};
-use crate::history::{Activity, own_account};
-use crate::payee::StreamDetails;
-use crate::request::{Output, Refusal, Reply, Request, Ticket};
 use crate::store::{Memo, Record, entry_key};
+use crate::types::history::{Activity, own_account};
+use crate::types::payee::StreamDetails;
+use crate::types::request::{Output, Refusal, Reply, Request, Ticket};
 
 #[derive(Default)]
 pub(super) struct InJournal;
@@ -118,9 +118,9 @@ impl Node {
         id: Name,
         resolved: Option<Box<StreamDetails>>,
     ) -> Result<Option<Reply>, Refusal> {
-        self.payments.aftermath.asked_at = self.oversight.request(id).map(|kept| kept.at);
+        self.payments.restore.asked_at = self.oversight.request(id).map(|kept| kept.at);
         let outcome = self.serve_approved(cx, id, resolved);
-        self.payments.aftermath.asked_at = None;
+        self.payments.restore.asked_at = None;
         outcome
     }
 
@@ -193,7 +193,7 @@ impl Node {
         };
         for (request, at) in rejected {
             request.note_rejection(cx);
-            if let Some(order) = request.order().filter(|_| self.payments.aftermath.expects_repeats(at)) {
+            if let Some(order) = request.order().filter(|_| self.payments.restore.expects_repeats(at)) {
                 self.ask_if_lost(cx, order, at, true);
             }
         }

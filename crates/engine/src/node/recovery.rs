@@ -43,12 +43,14 @@ impl Node {
             }
             Record::Policy(account, policy) => self.accounts.policies.replay(account, policy),
             Record::Earned(method, earnings) => self.books.replay_earnings(method, earnings),
-            Record::Untold(id, until, may_be_old) => self.payments.untold.replay(id, until, may_be_old),
+            Record::Untold(id, until, may_be_old) => {
+                self.payments.status_outbox.replay(id, until, may_be_old)
+            }
             Record::Restore(_)
             | Record::HeardSinceRestore(_)
             | Record::Takers(..)
             | Record::AskedBack(..)
-            | Record::Exits(_) => self.payments.aftermath.replay(record),
+            | Record::Exits(_) => self.payments.restore.replay(record),
             Record::Periods(periods) => self.periods = Some(periods),
             Record::Token(name, token) => self.oversight.replay_token(name, token),
             Record::Oversight(_) => unreachable!("its replay can fail, so the caller does that"),
@@ -145,8 +147,8 @@ impl Node {
         self.switch.handed.checkpoint().for_each(&mut write);
         self.bookmarks.checkpoint().for_each(&mut write);
         self.payments.closings.owed.checkpoint().for_each(&mut write);
-        self.payments.untold.checkpoint().for_each(&mut write);
-        self.payments.aftermath.checkpoint().for_each(&mut write);
+        self.payments.status_outbox.checkpoint().for_each(&mut write);
+        self.payments.restore.checkpoint().for_each(&mut write);
         for (prefix, is_learned) in &self.route_origins {
             write(Record::RouteOrigin(prefix.clone(), Some(*is_learned)));
         }

@@ -10,9 +10,9 @@ use super::screening::{check_amount, stop_arrivals};
 use crate::business::{
     Disbursement, Id, Remit, RemittanceState, Review, ReviewState, SignedStatus, WayBack, check_name,
 };
-use crate::history::Receipt;
-use crate::request::{LONGEST_MEMO, Refusal, Reply, Ticket, check_key};
 use crate::store::Needs;
+use crate::types::history::Receipt;
+use crate::types::request::{LONGEST_MEMO, Refusal, Reply, Ticket, check_key};
 
 const AWAITS_FINISH: Refusal =
     Refusal::Busy("the node has been restored: this waits for `tallow restore --finish`");
@@ -121,10 +121,10 @@ impl Node {
         let may_have_it = matches!(payout.state, RemittanceState::Waiting | RemittanceState::Taken)
             && payout.key.as_ref().is_none_or(|first| *first == key);
         if may_have_it && self.may_repeat_lost_local(cx, id) {
-            self.payments.aftermath.expect_takers(cx, id.bytes);
+            self.payments.restore.expect_takers(cx, id.bytes);
         }
-        let is_noted = may_have_it && self.payments.aftermath.note_taker(cx, id.bytes, &key);
-        let is_asked_back = self.payments.aftermath.is_asked_back(id.bytes);
+        let is_noted = may_have_it && self.payments.restore.note_taker(cx, id.bytes, &key);
+        let is_asked_back = self.payments.restore.is_asked_back(id.bytes);
         match payout.state {
             // It may repeat a lost one. That is known only once all have had their chance to.
             _ if is_noted && (payout.key.is_none() || is_asked_back) => return Err(AWAITS_FINISH),
@@ -167,7 +167,7 @@ impl Node {
         match payout.state {
             RemittanceState::PaidOut if payout.note == reference => return Ok(review),
             // A restore may have lost its taking.
-            RemittanceState::Waiting if !self.payments.aftermath.is_restoring() => {
+            RemittanceState::Waiting if !self.payments.restore.is_restoring() => {
                 return Err(Refusal::Invalid("take it first: until then its sender can cancel it".into()));
             }
             RemittanceState::Waiting | RemittanceState::Taken => {
@@ -201,7 +201,7 @@ impl Node {
             }
             _ if way.to.is_none() && self.may_repeat_lost_local(cx, id) => {
                 self.accounts.policies.check_not_frozen(account)?;
-                self.payments.aftermath.ask_back(cx, id.bytes, (RemittanceState::Returned, reason));
+                self.payments.restore.ask_back(cx, id.bytes, (RemittanceState::Returned, reason));
                 return Err(AWAITS_FINISH);
             }
             _ => payout.advance(RemittanceState::Returned, reason, cx.now.wall),
@@ -212,13 +212,15 @@ impl Node {
 
     /// Whether a request about it may repeat one that was lost with its sender's books, even if the backup lacked it.
     fn may_repeat_lost_local(&self, cx: &mut Context<'_>, id: Id) -> bool {
-        self.payments.aftermath.is_restoring()
+        self.payments.restore.is_restoring()
             && Receipt::of_any_account(cx, id).is_some_and(|it| it.is_from(self.id))
     }
 
     /// A return goes again under the keys of the lost one, so it arrives only once.
     pub(super) fn repeat_lost_decisions(&mut self, cx: &mut Context<'_>) {
-        while let Some(SignedStatus { to, id, state, note, at, .. }) = self.payments.untold.recovered.pop() {
+        while let Some(SignedStatus { to, id, state, note, at, .. }) =
+            self.payments.status_outbox.recovered.pop()
+        {
             let Ok(mut review @ Review { state: ReviewState::Held, .. }) = Review::find(cx, to.account, id)
             else {
                 continue;
@@ -241,10 +243,10 @@ impl Node {
     /// What the finish has left to the operator stays where it is.
     pub(super) fn return_what_was_asked_back(&mut self, cx: &mut Context<'_>) {
         while !self.payments.may_have_old_books()
-            && let Some(id) = self.payments.aftermath.next_asked_back()
+            && let Some(id) = self.payments.restore.next_asked_back()
             && !Needs::awaits_receipt(cx, id)
         {
-            let ((state, note), id) = (self.payments.aftermath.take_asked_back(cx, id), Id { bytes: id });
+            let ((state, note), id) = (self.payments.restore.take_asked_back(cx, id), Id { bytes: id });
             let account = Receipt::of_any_account(cx, id).expect("a review has its receipt").account;
             if let Ok((review, mut payout)) = find(cx, account, id)
                 && review.state == ReviewState::Held
@@ -258,7 +260,7 @@ impl Node {
 
     /// Before anybody's request lets a review leave `held`.
     pub(super) fn check_is_latest(&self, id: Id) -> Result<(), Refusal> {
-        if self.payments.untold.may_be_old(id) {
+        if self.payments.status_outbox.may_be_old(id) {
             return Err(Refusal::Busy(
                 "a restore may have lost a decision on it: its sender's node has yet to say",
             ));
@@ -268,10 +270,10 @@ impl Node {
 
     fn check_may_decide(&self, account: Name, id: Id) -> Result<(), Refusal> {
         self.check_is_latest(id)?;
-        if self.payments.aftermath.is_restoring() {
+        if self.payments.restore.is_restoring() {
             return Err(AWAITS_FINISH);
         }
-        if self.payments.may_have_old_books() || self.payments.aftermath.is_asked_back(id.bytes) {
+        if self.payments.may_have_old_books() || self.payments.restore.is_asked_back(id.bytes) {
             return Err(MAY_BE_DECIDED);
         }
         self.accounts.policies.check_not_frozen(account)

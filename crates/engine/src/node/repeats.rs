@@ -6,11 +6,11 @@ use tallow_money::{Method, Name};
 use super::Node;
 use crate::accounts::Free;
 use crate::business::{self, Id, Invoice};
-use crate::history::Activity;
-use crate::order::Order;
 use crate::payments::PreparedOrder;
-use crate::request::{Refusal, Request, check_key};
 use crate::store::{Memo, entry_key};
+use crate::types::history::Activity;
+use crate::types::order::Order;
+use crate::types::request::{Refusal, Request, check_key};
 
 impl Node {
     /// For a request whose caller named no method. If its key was used in an earlier home method, it gets that one.

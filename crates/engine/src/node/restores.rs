@@ -9,16 +9,16 @@ use tallow_wire::WallTime;
 
 use super::Node;
 use crate::business::{Invoice, InvoiceState, RemittanceState, Review, ReviewState};
-use crate::history::{Activity, Credit, Receipt, own_account};
 use crate::payments::PreparedOrder;
-use crate::request::{LostReceipt, Order, Purpose, Refusal, Reply, Ticket};
 use crate::settings::Versions;
 use crate::store::{Seam, entry_key};
+use crate::types::history::{Activity, Credit, Receipt, own_account};
+use crate::types::request::{LostReceipt, Order, Purpose, Refusal, Reply, Ticket};
 
 impl Node {
     /// Before a start writes any other row.
     pub(super) fn leave_lost_numbers(&mut self, cx: &mut Context<'_>) {
-        if !self.payments.aftermath.is_first_start(cx) {
+        if !self.payments.restore.is_first_start(cx) {
             return;
         }
         let seam = Seam { at: cx.now.wall, last_trade: self.prices.last_open_trade() };
@@ -35,16 +35,16 @@ impl Node {
     /// Before payments resume. Returns whether all that the books have open came with a restore.
     pub(super) fn begin_restore(&mut self, cx: &mut Context<'_>) -> bool {
         let payments = &mut self.payments;
-        let is_first_start = payments.aftermath.begin(cx, self.funding.would_tell_of_exits());
+        let is_first_start = payments.restore.begin(cx, self.funding.would_tell_of_exits());
         for review in self.accounts.reviews.all_held().filter(|_| is_first_start) {
             if review.payee.is_some() {
-                payments.untold.doubt(cx, review.id);
+                payments.status_outbox.doubt(cx, review.id);
             }
             if review.payout.is_some() {
-                payments.aftermath.expect_takers(cx, review.id.bytes);
+                payments.restore.expect_takers(cx, review.id.bytes);
             }
         }
-        if payments.aftermath.expects_repeats(cx.now.wall) {
+        if payments.restore.expects_repeats(cx.now.wall) {
             payments.lost_statuses.seek();
         }
         self.follow_lost_swaps(cx);
@@ -52,7 +52,7 @@ impl Node {
     }
 
     pub(super) fn share_exits_with_hubs(&mut self, cx: &mut Context<'_>) {
-        let exits = &mut self.payments.aftermath.exits;
+        let exits = &mut self.payments.restore.exits;
         let count = exits.to_tell(cx);
         let hubs = self.funding.tell_of_exits(cx, count);
         exits.hear_hubs(cx, hubs);
@@ -61,7 +61,7 @@ impl Node {
     /// A maker's lost swaps show only as money that its lanes have gained and lost without a packet. What was merely
     /// forwarded cancels out, and so does a customer's payment once it is repeated.
     pub(super) fn follow_lost_swaps(&mut self, cx: &Context<'_>) {
-        let follows = self.settings.maker.is_some() && self.payments.aftermath.expects_repeats(cx.now.wall);
+        let follows = self.settings.maker.is_some() && self.payments.restore.expects_repeats(cx.now.wall);
         let before = std::mem::replace(&mut self.unexplained, follows.then(|| self.books.unexplained()));
         let Some((before, now)) = before.zip(self.unexplained.as_ref()) else { return };
         for method in BTreeSet::from_iter(before.keys().chain(now.keys())) {
@@ -82,16 +82,16 @@ impl Node {
         let mut question = PreparedOrder::from(order.clone());
         (question.purpose, question.is_turned_down, question.is_rejected) =
             (Purpose::Lost, true, is_rejected);
-        self.payments.aftermath.asked_at = Some(asked_at);
-        let aftermath = &self.payments.aftermath;
-        let asks = aftermath.expects_repeats(cx.now.wall)
-            && order.to.address().is_some_and(|to| to.node != self.id || aftermath.was_asked_before_finish())
+        self.payments.restore.asked_at = Some(asked_at);
+        let restore = &self.payments.restore;
+        let asks = restore.expects_repeats(cx.now.wall)
+            && order.to.address().is_some_and(|to| to.node != self.id || restore.was_asked_before_finish())
             && self
                 .with_payments(|payments, host| {
                     payments.pay(cx, host, Ticket::APPROVED, question, None, Duration::ZERO)
                 })
                 .is_ok();
-        self.payments.aftermath.asked_at = None;
+        self.payments.restore.asked_at = None;
         asks
     }
 
@@ -184,15 +184,15 @@ impl Node {
     }
 
     pub(super) fn finish_restore(&mut self, cx: &mut Context<'_>) {
-        let Some(takers) = self.payments.aftermath.finish(cx) else { return };
+        let Some(takers) = self.payments.restore.finish(cx) else { return };
         self.oversight.expire(cx);
         self.payments.lost_statuses.seek();
         // Its sender may hide a return, and knows no status of a payment that names no payee.
-        let may_lack_returns = self.payments.aftermath.may_lack_exits();
+        let may_lack_returns = self.payments.restore.may_lack_exits();
         let settle = |old: &Review| {
             let (mut review, keys) = (old.clone(), takers.get(&old.id.bytes)?);
             let payout = review.payout.as_mut()?;
-            payout.screened |= !keys.is_empty() && self.payments.aftermath.is_asked_back(old.id.bytes);
+            payout.screened |= !keys.is_empty() && self.payments.restore.is_asked_back(old.id.bytes);
             if payout.key.is_none() {
                 payout.keep_for(keys);
                 payout.screened |= may_lack_returns && payout.state == RemittanceState::Waiting;
@@ -202,8 +202,8 @@ impl Node {
         for review in Vec::from_iter(self.accounts.reviews.all_held().filter_map(settle)) {
             self.accounts.reviews.amend(cx, &review);
             // It is now the operator's, whose word no earlier request may undo.
-            if self.payments.aftermath.is_asked_back(review.id.bytes) {
-                self.payments.aftermath.take_asked_back(cx, review.id.bytes);
+            if self.payments.restore.is_asked_back(review.id.bytes) {
+                self.payments.restore.take_asked_back(cx, review.id.bytes);
             }
         }
     }

@@ -8,9 +8,9 @@ use tallow_money::{Name, Total};
 use super::Node;
 use crate::accounts::Cause;
 use crate::business::{Earnings, Id, Invoice, RemittanceState, Review, ReviewState, WayBack};
-use crate::history::{Activity, Credit, Receipt, has_just_begun, own_account};
-use crate::request::{Refusal, Reply, Ticket};
 use crate::store::{OwnDoubt, PayoutDoubt, Side};
+use crate::types::history::{Activity, Credit, Receipt, has_just_begun, own_account};
+use crate::types::request::{Refusal, Reply, Ticket};
 
 const CREDITED_AS_LOST: &str =
     "you have credited it as lost: reverse that credit first, or return this to an address of your own";
@@ -106,7 +106,7 @@ impl Node {
     ) -> Result<Option<Reply>, Refusal> {
         let mut review = Review::find(cx, account, id)?;
         if let Some(payout) = review.payout.as_mut().filter(|payout| !payout.state.is_decided()) {
-            if payout.may_be_taken() || self.payments.aftermath.has_taker(id.bytes) {
+            if payout.may_be_taken() || self.payments.restore.has_taker(id.bytes) {
                 return Err(Refusal::Invalid(
                     "its account has taken it, and may have paid it out: return it as a remittance".into(),
                 ));

@@ -10,8 +10,8 @@ use crate::books::LaneId;
 use crate::frame::{Bundle, BundleId, Open, Proof, Rejection, Timing};
 use crate::link::LinkId;
 use crate::payments::{Host, Payments};
-use crate::request::{Refusal, Ticket};
 use crate::switch::{Delivery, Memory, Parts, Switch};
+use crate::types::request::{Refusal, Ticket};
 
 impl Node {
     pub(super) fn with_payments<T>(&mut self, act: impl FnOnce(&mut Payments, &mut Host<'_>) -> T) -> T {
@@ -75,7 +75,7 @@ impl Node {
             && !link.replies.is_full()
             && !self.switch.has_old_flights(from.0)
         {
-            self.payments.aftermath.hear(cx, link.key);
+            self.payments.restore.hear(cx, link.key);
         }
         Ok(())
     }
@@ -86,7 +86,7 @@ impl Node {
     }
 
     pub(super) fn memory(&self, link: LinkId) -> Memory {
-        match (self.payments.is_held, self.payments.aftermath.has_yet_to_hear(self.links[link].key)) {
+        match (self.payments.is_held, self.payments.restore.has_yet_to_hear(self.links[link].key)) {
             (true, _) => Memory::MayBeOld,
             (_, true) => Memory::Lost,
             _ => Memory::Whole,

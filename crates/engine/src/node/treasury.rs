@@ -8,9 +8,9 @@ use tallow_money::{Method, SCALE, Total};
 use super::Node;
 use crate::books::LimitName;
 use crate::business::{BalanceSheet, Totals};
-use crate::demand::{Lack, Obstacle};
-use crate::request::Output;
 use crate::treasury::{Book, Stock, TreasuryView};
+use crate::types::demand::{Lack, Obstacle};
+use crate::types::request::Output;
 
 impl Node {
     pub(super) fn watch_treasury(&mut self, cx: &mut Context<'_>, sheets: &[BalanceSheet]) {

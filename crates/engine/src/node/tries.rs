@@ -7,10 +7,10 @@ use tallow_money::Name;
 use tallow_oversight::KeyState;
 
 use super::Node;
-use crate::order::{Order, Purpose};
 use crate::payments::TryKey;
-use crate::request::{Refusal, Reply, Request};
 use crate::store::{Memo, Needs, entry_key};
+use crate::types::order::{Order, Purpose};
+use crate::types::request::{Refusal, Reply, Request};
 
 /// A cancel looks no further than so many tries from the one that it names.
 const FURTHEST: usize = 64;

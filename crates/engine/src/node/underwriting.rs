@@ -5,7 +5,7 @@ use tallow_money::{Method, Total};
 
 use super::Node;
 use crate::business::{Budget, BudgetTerms};
-use crate::refusal::Refusal;
+use crate::types::refusal::Refusal;
 
 impl Node {
     /// Without `terms` it forgets what has been lost. What that adds must be the operator's own money.

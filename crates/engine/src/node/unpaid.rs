@@ -6,9 +6,9 @@ use tallow_money::Amount;
 use super::Node;
 use crate::books::UnpaidPacket;
 use crate::business::Id;
-use crate::history::Activity;
-use crate::request::Refusal;
 use crate::store::{Unpaid, entry_key};
+use crate::types::history::Activity;
+use crate::types::request::Refusal;
 
 /// A page looks past no more packets that were settled since its cursor was given.
 const MAX_SKIPPED: usize = 10_000;

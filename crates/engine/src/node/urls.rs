@@ -5,8 +5,8 @@ use std::time::Duration;
 use tallow_journal::Context;
 
 use super::Node;
-use crate::payee::{Bill, StreamDetails};
-use crate::request::{Minimum, Order, Refusal, Reply, Ticket};
+use crate::types::payee::{Bill, StreamDetails};
+use crate::types::request::{Minimum, Order, Refusal, Reply, Ticket};
 
 impl Node {
     /// `None` if the payment will answer.

@@ -8,14 +8,14 @@ use tallow_money::{Name, Total};
 use tallow_wire::{NodeId, Time};
 
 use super::Node;
-use crate::address::Address;
 use crate::books::{BindingLimit, LaneId, LimitName};
 use crate::frame::BundleId;
 use crate::link::Link;
 use crate::prices::PricesView;
-use crate::request::Refusal;
 use crate::switch::CopyLimit;
-use crate::view::{AccountView, LaneView, OwnFlight, PeerView, Status, Traffic};
+use crate::types::address::Address;
+use crate::types::request::Refusal;
+use crate::types::view::{AccountView, LaneView, OwnFlight, PeerView, Status, Traffic};
 
 const ACCOUNTS_PAGE: usize = 1_000;
 const FETCHED_MAKERS: usize = 3;
@@ -90,7 +90,7 @@ impl Node {
             known_nodes: self.routes.known_nodes(),
             pending_payments: self.payments.pending(),
             undecided_payments: self.payments.count_undecided(),
-            lost_exits: self.payments.aftermath.problem(),
+            lost_exits: self.payments.restore.problem(),
             pending_payouts: self.funding.pending_payouts(),
             unpaid_packets: self.switch.handed.unpaid.count,
             bundles_in_flight: self.switch.in_flight(),

@@ -10,11 +10,11 @@ use tallow_ilp::stream::{Frame, Keys, Kind, Packet};
 use tallow_money::{Amount, Total};
 use tallow_wire::{ExchangeKey, NodeId, WallTime, decode, encode, hmac, sha256};
 
-use crate::address::{Address, PAYMENT_MARK};
 use crate::business::{Id, PayeeDetails, Payer, Unpayable};
-use crate::likeness::Mark;
-use crate::order::Order;
-use crate::origin::{Origin, Recall, SoFar, Voucher};
+use crate::types::address::{Address, PAYMENT_MARK};
+use crate::types::likeness::Mark;
+use crate::types::order::Order;
+use crate::types::origin::{Origin, Recall, SoFar, Voucher};
 
 /// STREAM frame types that the RFC leaves unassigned.
 const TALLOW_FRAME: u8 = 0x70;

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use tallow_wire::{ExchangeKey, NodeId, SecretKey};
 
 use super::envelope::{Envelope, sender_of};
-use super::prepared::{MAX_SECRETS, Preparer, Receiver};
+use super::send::prepared::{MAX_SECRETS, Preparer, Receiver};
 
 /// This node's exchange key, and the secrets that it has agreed on lately.
 #[derive(Debug)]

@@ -6,7 +6,7 @@
 
 use tallow_wire::{Budget, Time};
 
-use crate::allowance::Allowance;
+use crate::containers::allowance::Allowance;
 
 /// A payment that has tried more paths than this is probably hopeless, and each of its searches costs more.
 const FEW_PATHS: usize = 2;

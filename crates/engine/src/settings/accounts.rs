@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tallow_money::{Method, Name};
 
 use super::{Account, Interledger};
-use crate::snapshot::{OrdMap, snapshot};
+use crate::containers::snapshot::{OrdMap, snapshot};
 
 /// Nearly every account has these terms, so they are kept once.
 static NO_INTERLEDGER: LazyLock<Arc<Interledger>> = LazyLock::new(Arc::default);

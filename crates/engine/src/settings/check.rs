@@ -7,8 +7,8 @@ use tallow_money::{Method, Name, Ppm};
 use tallow_wire::Endpoint;
 
 use super::{Change, Gateway, Interledger, Limits, Peer, Settings};
-use crate::history::own_account;
 use crate::prices::MAX_SUBSCRIPTIONS;
+use crate::types::history::own_account;
 
 /// Trusted makers, relays, and assets with their own dust.
 const MAX_LISTED: usize = 1_024;

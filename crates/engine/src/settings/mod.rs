@@ -20,9 +20,9 @@ pub(crate) use self::entries::Place;
 pub(crate) use self::file::Versions;
 pub use self::file::{Difference, Proposal, Seed, name_entries};
 pub(crate) use self::twins::{twins, twins_in};
-use crate::band::Band;
 use crate::prices::MakerSettings;
 use crate::routes::Relays;
+use crate::types::band::Band;
 
 /// Stands for a secret in whatever shows the settings. Given back, it keeps that secret.
 pub const HIDDEN: &str = "(hidden)";

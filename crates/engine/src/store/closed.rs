@@ -7,7 +7,7 @@ use tallow_money::{Method, Name};
 
 use super::codec::{read_whole, with_written};
 use super::entry_key;
-use crate::history::own_account;
+use crate::types::history::own_account;
 
 /// The closed accounts whose names differ at most in case, with the methods that each has held.
 #[derive(Default)]

@@ -6,10 +6,10 @@ use tallow_journal::{Context, EntryKey};
 use tallow_money::{Name, Total};
 
 use super::rows::entry_key;
-use crate::address::Address;
 use crate::business::{Id, Invoice, InvoiceState, Review, ReviewState, Unpayable};
-use crate::history::Activity;
-use crate::refusal::{LONGEST_MEMO, Refusal, check_key};
+use crate::types::address::Address;
+use crate::types::history::Activity;
+use crate::types::refusal::{LONGEST_MEMO, Refusal, check_key};
 
 const MAX_LIFETIME: Duration = Duration::from_secs(366 * 86_400);
 

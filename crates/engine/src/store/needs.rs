@@ -9,7 +9,7 @@ use super::codec::predates_version_3;
 use super::entry_key;
 use super::invoices::key_of;
 use crate::business::{Id, RemittanceState, Review, ReviewState};
-use crate::history::{Activity, PaymentState};
+use crate::types::history::{Activity, PaymentState};
 
 /// A refund or a return seldom has more.
 const MOST_TRIES: u32 = 64;
@@ -88,12 +88,12 @@ impl Needs {
         if let Some(Activity::Received(receipt)) = self.activity(cx, id.bytes) {
             self.refundable(cx, receipt.account, id);
         }
-        if account == crate::history::own_account()
+        if account == crate::types::history::own_account()
             && let Some(doubt) = super::PayoutDoubt::find(cx, id)
         {
             self.row(cx, doubt.payout);
         }
-        self.tries(cx, crate::history::own_account(), &format!("return:{account}:{id}"));
+        self.tries(cx, crate::types::history::own_account(), &format!("return:{account}:{id}"));
     }
 
     /// The payments that have tried to send one amount back.

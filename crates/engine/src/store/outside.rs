@@ -4,7 +4,7 @@ use tallow_money::{Amount, Method, Ppm, Total};
 use tallow_wire::{NodeId, WallTime};
 
 use crate::frame::PacketId;
-use crate::payee::StreamDetails;
+use crate::types::payee::StreamDetails;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Outside {

@@ -16,7 +16,7 @@ use tallow_wire::WallTime;
 use super::codec::{Stored, read_whole, with_written};
 use super::{Periods, Record, entry_key};
 use crate::business::Standing;
-use crate::history::own_account;
+use crate::types::history::own_account;
 
 /// Every time zone's midnight falls on a multiple of this.
 const PERIOD_MS: u64 = 15 * 60_000;

@@ -5,8 +5,8 @@ use tallow_wire::{Malformed, WallTime};
 
 use super::codec::{read_whole, with_written};
 use crate::business::{PayeeDetails, Payer};
-use crate::history::Activity;
-use crate::order::Order;
+use crate::types::history::Activity;
+use crate::types::order::Order;
 
 const ERASED: &str = "(erased)";
 

@@ -5,8 +5,8 @@ use tallow_money::Method;
 
 use super::entry_key;
 use super::trail::{get, put};
-use crate::history::own_account;
 use crate::prices::Rebalanced;
+use crate::types::history::own_account;
 
 /// Only the whole of a withdrawal can come back.
 fn key_of(payout: EntryKey, method: Method, amount: u128) -> EntryKey {

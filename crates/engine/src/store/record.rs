@@ -16,14 +16,14 @@ use super::{
     Closing, Cover, FlightRecord, Gathering, Handed, Outside, Recourse, Repeat, Restore, Return, Side,
     StakeRecord, Sums, UnpaidList,
 };
-use crate::band::{Move, Watched};
 use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, RemittanceState, Review, Tariff};
 use crate::frame::{BundleId, Hop, PacketId};
-use crate::history::{Payment, Payout};
-use crate::origin::{Recall, Voucher};
 use crate::prices::{self, Fill};
 use crate::routes::Profile;
 use crate::settings::{Account, Change, Versions};
+use crate::types::band::{Move, Watched};
+use crate::types::history::{Payment, Payout};
+use crate::types::origin::{Recall, Voucher};
 
 #[derive(Debug)]
 #[expect(

@@ -4,7 +4,7 @@ use tallow_money::{Method, Name, Ppm, Signed, Total};
 use tallow_wire::WallTime;
 
 use super::Party;
-use crate::origin::{Origin, Voucher};
+use crate::types::origin::{Origin, Voucher};
 
 /// At the receiver: an atomic payment of which some pieces have come. They are in the node's own account.
 #[derive(Clone, Copy, Debug)]

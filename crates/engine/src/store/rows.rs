@@ -7,12 +7,12 @@ use tallow_money::{Name, Total};
 use tallow_wire::{Malformed, sha256, with_encoded};
 
 use super::codec::{is_version_1, read_whole, with_written};
-use crate::address::Address;
 use crate::business::{Action, Id};
-use crate::history::{Activity, Credit, Payout, Receipt};
 use crate::prices::{Hedge, Trade};
-use crate::refusal::Refusal;
-use crate::statement::Booking;
+use crate::types::address::Address;
+use crate::types::history::{Activity, Credit, Payout, Receipt};
+use crate::types::refusal::Refusal;
+use crate::types::statement::Booking;
 
 pub struct HistoryRow<'a> {
     pub activity: Cow<'a, Activity>,
@@ -57,7 +57,7 @@ impl Id {
 }
 
 /// What had arrived, and the return address.
-type Refundable = ((tallow_money::Method, Total), Option<Box<crate::address::Address>>);
+type Refundable = ((tallow_money::Method, Total), Option<Box<crate::types::address::Address>>);
 
 impl Credit {
     /// Whether the account has had a credit since a restore. That names no payment, so it may be for any lost return.
@@ -127,7 +127,7 @@ impl Receipt {
         match (Self::stand_in(account, id).find(cx).flatten(), Self::find(cx, account, id)) {
             // It includes any part that the books have.
             (Some((sum, address)), part) => Ok((sum, address.or(part.ok().and_then(|it| it.return_address)))),
-            (None, Ok(it)) if !it.closed && crate::history::has_just_begun(it.at, cx.now.wall) => {
+            (None, Ok(it)) if !it.closed && crate::types::history::has_just_begun(it.at, cx.now.wall) => {
                 Err(Refusal::Invalid("the payment is still arriving: ask again within a minute".into()))
             }
             (None, found) => found.map(|it| ((it.method, it.delivered), it.return_address)),

@@ -10,7 +10,7 @@ use tallow_wire::WallTime;
 
 use super::codec::read_whole;
 use super::{Memo, entry_key};
-use crate::history::own_account;
+use crate::types::history::own_account;
 
 /// More than a node uses up in a millisecond. These are stored formats, as are the two below.
 const NUMBERS_PER_MS: u64 = 1_000;

@@ -5,7 +5,7 @@ use tallow_money::Method;
 
 use super::codec::{read_whole, with_written};
 use super::{FundingRecord, Record, Spill, entry_key};
-use crate::history::{Payout, own_account};
+use crate::types::history::{Payout, own_account};
 
 impl Spill {
     pub fn is_empty(&self) -> bool {

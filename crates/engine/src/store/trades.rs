@@ -9,8 +9,8 @@ use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use super::{Numbering, entry_key};
-use crate::history::{Activity, own_account};
 use crate::prices::Trade;
+use crate::types::history::{Activity, own_account};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TradePage {

@@ -8,7 +8,7 @@ use tallow_wire::{PublicKey, WallTime, encode, sha256};
 use super::codec::{Stored, read_whole, with_written};
 use super::entry_key;
 use crate::business::{HubDeposit, Id};
-use crate::history::own_account;
+use crate::types::history::own_account;
 
 /// What is kept of a statement line.
 #[derive(Clone, Copy, Debug)]

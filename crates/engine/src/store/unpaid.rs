@@ -11,7 +11,7 @@ use super::codec::{read_whole, with_written};
 use super::{Handed, Memo, Party, Record, entry_key};
 use crate::business::Id;
 use crate::frame::{BundleId, PacketId};
-use crate::history::own_account;
+use crate::types::history::own_account;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Unpaid {

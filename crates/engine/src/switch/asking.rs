@@ -11,12 +11,12 @@ use tallow_wire::{Conn, Malformed, Time, encode};
 use super::flights::State;
 use super::marks::unmarked;
 use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Switch, previous};
-use crate::failure::NOT_ARRIVED;
 use crate::frame::{BundleId, Features, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
 use crate::link::{LinkId, not_keeping_up};
 use crate::store::Record;
-use crate::upstream::Upstream;
+use crate::types::failure::NOT_ARRIVED;
+use crate::types::upstream::Upstream;
 
 const IDS_PER_PAGE: usize = 8_192;
 pub(super) const ASK_AGAIN_AFTER: Duration = LONGEST_EXPIRY;

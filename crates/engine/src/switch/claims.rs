@@ -14,7 +14,7 @@ use crate::accounts::{Accounts, Cause};
 use crate::books::Books;
 use crate::recount::{Checked, Recount, agree};
 use crate::store::{Claim, FlightRecord, Party, Side};
-use crate::upstream::Upstream;
+use crate::types::upstream::Upstream;
 
 type Balance = (Name, Method);
 

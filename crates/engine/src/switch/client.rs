@@ -6,14 +6,14 @@ use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{NodeId, Time, WallTime};
 
 use super::{Delivery, Flight, MARGIN, Parts, Passage, Switch};
-use crate::address::Address;
 use crate::books::{Full, Load};
 use crate::frame::{Bundle, BundleId, Handover, Hop, PacketId, Part, Proof, Rejection, Timing};
-use crate::request::{Output, Refusal, Ticket};
 use crate::routes::{NoRoute, Path, Want};
 use crate::settings::Gateway;
 use crate::store::{Fate, Handed, Party};
-use crate::upstream::Upstream;
+use crate::types::address::Address;
+use crate::types::request::{Output, Refusal, Ticket};
+use crate::types::upstream::Upstream;
 
 /// The largest packet with which deployed senders probe a path. They go on until it passes or gets F08, so a T04
 /// would stop even a payment that the account can afford.

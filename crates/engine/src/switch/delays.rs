@@ -13,10 +13,10 @@ use tallow_wire::{NodeId, Time};
 use super::flights::State;
 use super::forward::ahead_of;
 use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Switch};
-use crate::address::{Address, PAYMENT_MARK};
 use crate::frame::{BundleId, Features, Frame, Grant};
 use crate::link::{LinkId, Links};
-use crate::upstream::Upstream;
+use crate::types::address::{Address, PAYMENT_MARK};
+use crate::types::upstream::Upstream;
 
 /// The most that a hop adds. A commit may take two syncs, each as long as a bundle's first life.
 pub const EXTRA_TIME: Duration = Duration::from_secs(5);

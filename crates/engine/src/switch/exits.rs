@@ -13,7 +13,7 @@ use super::refusals::Refusals;
 use super::{Downstream, Flight, Parts, Passage, lesson};
 use crate::frame::{Bundle, Handover, Rejection};
 use crate::routes::{Outcome, Path};
-use crate::upstream::Upstream;
+use crate::types::upstream::Upstream;
 
 /// Far more than the probes with which a sender begins, and which its receiver turns away.
 const TRUSTED_REJECTS: usize = 32;

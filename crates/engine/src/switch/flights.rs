@@ -14,11 +14,11 @@ use super::conditions::Fingerprint;
 use super::delays::Delay;
 use super::previous::{Question, bundle_in};
 use super::{Downstream, Passage};
+use crate::containers::timers::{LazyTimers, Timer};
 use crate::frame::{Bundle, BundleId, Frame, Proof, Tail};
 use crate::link::LinkId;
 use crate::routes::Path;
 use crate::store::LaneId;
-use crate::timers::{LazyTimers, Timer};
 
 /// A flight ends with its answer. One to an ILP client is only ever held or flying.
 #[derive(Debug)]
@@ -247,7 +247,7 @@ impl Flights {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::upstream::Upstream;
+    use crate::types::upstream::Upstream;
 
     fn flight(since: Time, deadline: Time) -> Flight {
         let (account, method) = ("amina".parse().unwrap(), "USD@hub".parse().unwrap());

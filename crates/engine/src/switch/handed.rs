@@ -13,10 +13,10 @@ use tallow_money::{Amount, Name, Total};
 use tallow_wire::{Budget, Time, WallTime};
 
 use super::{LONGEST_EXPIRY, MAX_LAG};
-use crate::allowance::Allowance;
+use crate::containers::allowance::Allowance;
+use crate::containers::timers::DUE_PER_ROUND;
 use crate::frame::{BundleId, PacketId};
 use crate::store::{Fate, Handed, Party, Record, Source, Unpaid, UnpaidList};
-use crate::timers::DUE_PER_ROUND;
 
 /// How long after its expiry a packet that has ended stays in memory.
 const KEPT: Duration = LONGEST_EXPIRY.saturating_mul(2);

@@ -13,8 +13,8 @@ use tallow_money::Name;
 use super::client::not_awaited;
 use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Passage, Switch};
 use crate::frame::BundleId;
-use crate::request::Refusal;
 use crate::store::{Fate, Handed};
+use crate::types::request::Refusal;
 
 #[derive(Debug, Default)]
 pub(super) struct Late(BTreeMap<(Name, [u8; 32]), Vec<BundleId>>);

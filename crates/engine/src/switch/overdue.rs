@@ -16,11 +16,11 @@ use super::marks::unmarked;
 use super::previous::shorten;
 use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Switch};
 use crate::books::{Books, LaneId, Load};
+use crate::containers::timers::DUE_PER_ROUND;
 use crate::frame::{BundleId, Rejection};
 use crate::gate::Held;
 use crate::store::{FlightRecord, Record};
-use crate::timers::DUE_PER_ROUND;
-use crate::upstream::Upstream;
+use crate::types::upstream::Upstream;
 
 /// After a start or a pause, how long a payment to a Tallow address waits for its first link.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);

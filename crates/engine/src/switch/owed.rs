@@ -13,7 +13,7 @@ use tallow_wire::{ExchangeKey, encode, hmac, sha256};
 use super::{Parts, Passage, Switch};
 use crate::frame::{Bundle, Handover, PacketId, Part, Proof, Rejection};
 use crate::store::{Fate, Party, Unpaid};
-use crate::upstream::Upstream;
+use crate::types::upstream::Upstream;
 
 /// A packet that a bundle pays for.
 pub(super) struct Debt {

@@ -9,7 +9,7 @@ use super::flights::State;
 use crate::books::Load;
 use crate::recount::{Checked, Recount, agree};
 use crate::store::Party;
-use crate::upstream::Upstream;
+use crate::types::upstream::Upstream;
 
 impl Switch {
     pub(crate) fn recount(&self, sums: &mut Recount) -> Checked {

@@ -13,7 +13,7 @@ use super::Flight;
 use super::exits::{AVOIDED_FOR, is_about_packet, nodes};
 use crate::frame::Rejection;
 use crate::routes::Path;
-use crate::upstream::Upstream;
+use crate::types::upstream::Upstream;
 
 const MAX_DESTINATIONS: usize = 4_096;
 

@@ -14,7 +14,7 @@ use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Passage, Switch};
 use crate::books::{Books, LaneId};
 use crate::frame::BundleId;
 use crate::store::{Departure, FlightRecord, Record, Side, Source};
-use crate::upstream::Upstream;
+use crate::types::upstream::Upstream;
 
 /// Until the peer asks for the flight.
 const NO_CONN: Conn = Conn(u64::MAX);

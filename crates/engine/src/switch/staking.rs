@@ -7,7 +7,7 @@ use super::{Downstream, Passage};
 use crate::books::Books;
 use crate::frame::{Bundle, Rejection};
 use crate::store::Pair;
-use crate::upstream::Upstream;
+use crate::types::upstream::Upstream;
 
 /// Senders are not told to make their packets smaller than this part of a lane's largest. They wait, or go round.
 const SMALLEST_PART: u128 = 8;

@@ -14,11 +14,11 @@ use tallow_money::{Method, Name, Round, Signed, Total};
 use self::trend::{Trend, runway_s};
 pub use self::view::{FundsOutlook, PositionOutlook, TreasuryView, runway_in_words};
 use self::warnings::{Need, Warnings};
-use crate::band::{Band, Move, Watched};
-use crate::demand::Demand;
-use crate::event::Event;
 use crate::prices::{MakerSettings, Position};
 use crate::settings::{Change, Settings};
+use crate::types::band::{Band, Move, Watched};
+use crate::types::demand::Demand;
+use crate::types::event::Event;
 
 /// A maker is warned when one such part of a position's limit, or of what it had to sell, is left.
 const LAST_PART: u128 = 4;

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tallow_money::{Method, Name, Signed, Total};
 use utoipa::ToSchema;
 
-use crate::band::{Band, Move};
-use crate::demand::{Lack, TurnedAway};
+use crate::types::band::{Band, Move};
+use crate::types::demand::{Lack, TurnedAway};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TreasuryView {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Name, Signed, Total};
 
-use crate::band::{Move, MoveAction, Watched};
 use crate::store::Record;
+use crate::types::band::{Move, MoveAction, Watched};
 
 #[derive(Debug, Default)]
 pub(crate) struct Warnings {

@@ -5,8 +5,8 @@ use tallow_wire::{Time, earliest};
 
 use super::{FIRST_RETRY, HubAccount, Row, TOP_UP_AFTER, is_low};
 use crate::books::{Books, Lane, LaneId};
-use crate::funding::targets::{self, Demand, Tier};
-use crate::funding::usage::Usage;
+use crate::credit::targets::{self, Demand, Tier};
+use crate::credit::usage::Usage;
 
 impl HubAccount {
     /// Each lane's demand on `sum`. No floor is under `least_floor`.

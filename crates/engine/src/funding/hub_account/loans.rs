@@ -8,9 +8,9 @@ use tallow_money::{Round, Total};
 use super::money::{Claimant, Purse};
 use super::outlook::Outlook;
 use super::{HubAccount, Row};
-use crate::funding::allocator::Claim;
-use crate::funding::targets::{self, Demand, Tier};
-use crate::funding::usage::Usage;
+use crate::credit::allocator::Claim;
+use crate::credit::targets::{self, Demand, Tier};
+use crate::credit::usage::Usage;
 
 /// Advances put a lane ahead of the others by at most one part in this many of what it has had, or of its
 /// part of the income.

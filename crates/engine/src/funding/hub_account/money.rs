@@ -8,12 +8,12 @@ use tallow_wire::Time;
 
 use super::{HubAccount, Row};
 use crate::books::LaneId;
-use crate::event::Event;
+use crate::credit::allocator::Allocator;
+use crate::credit::savings::Savings;
+use crate::credit::usage::RELEASE_WITHIN;
 use crate::funding::Parts;
-use crate::funding::allocator::Allocator;
 use crate::funding::outbox::Payable;
-use crate::funding::savings::Savings;
-use crate::funding::usage::RELEASE_WITHIN;
+use crate::types::event::Event;
 
 /// How often the operator is told of a shortage.
 const REMIND_EVERY: Duration = Duration::from_secs(10);

@@ -5,7 +5,7 @@ use tallow_wire::Time;
 
 use super::HubAccount;
 use crate::books::{Books, Lane};
-use crate::funding::usage::{Usage, largest_packet};
+use crate::credit::usage::{Usage, largest_packet};
 
 pub(super) struct Outlook<'a> {
     pub now: Time,

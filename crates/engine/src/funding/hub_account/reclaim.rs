@@ -10,8 +10,8 @@ use tallow_wire::earliest;
 use super::money::Shortage;
 use super::{HubAccount, Row};
 use crate::books::Lane;
+use crate::credit::usage::RELEASE_WITHIN;
 use crate::funding::Parts;
-use crate::funding::usage::RELEASE_WITHIN;
 
 impl HubAccount {
     /// Peers that are not connected are asked for what is `beyond_reach` of the others, so that the books show it.

@@ -7,8 +7,8 @@ use super::money::{Claimant, Purse};
 use super::outlook::Outlook;
 use super::{HubAccount, Row};
 use crate::books::Books;
-use crate::funding::allocator::Claim;
-use crate::funding::usage::Usage;
+use crate::credit::allocator::Claim;
+use crate::credit::usage::Usage;
 
 pub(super) struct Shared {
     /// Of all the lanes that claimed.

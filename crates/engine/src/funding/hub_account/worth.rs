@@ -10,7 +10,7 @@ use crate::accounts::{Accounts, Cause};
 use crate::books::{Books, Lane};
 use crate::funding::Record;
 use crate::store::Side;
-use crate::view::describe_loss;
+use crate::types::view::describe_loss;
 
 /// Sums over a method's lanes. The first four are the balance sheet's.
 #[derive(Default)]

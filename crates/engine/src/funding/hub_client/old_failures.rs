@@ -16,8 +16,8 @@ use crate::business::HubDeposit;
 use crate::funding::connection::Channel;
 use crate::funding::outbox::key_of;
 use crate::funding::{Parts, Record};
-use crate::history::{Payout, PayoutState};
 use crate::store::{Needs, Question};
+use crate::types::history::{Payout, PayoutState};
 
 /// It leaves half of the hub's budget for reading to new lines.
 const PACE: Duration = Duration::from_millis(200);

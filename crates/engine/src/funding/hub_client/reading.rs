@@ -13,8 +13,8 @@ use crate::funding::outbox::{NoRoom, key_of};
 use crate::funding::refunds::line_of;
 use crate::funding::trail::Kept;
 use crate::funding::{OwnLine, Parts, Record, lost_payouts, own_doubts, retirement};
-use crate::history::{Payout, own_account};
 use crate::store::{DoubtedLines, HubProgress, Needs, Question, Side};
+use crate::types::history::{Payout, own_account};
 
 impl HubClient {
     /// Once the hub has said how long the statement is. The lost books may also have sent back what these hold, or

@@ -16,8 +16,8 @@ use crate::accounts::Cause;
 use crate::business::Id;
 use crate::funding::trail::Trail;
 use crate::funding::{Parts, Record};
-use crate::history::{Payout, PayoutState, own_account};
 use crate::store::{Memo, PayoutStage, Question, Side, entry_key};
+use crate::types::history::{Payout, PayoutState, own_account};
 
 /// With the other payouts', it keeps a batch within the hub's budget for one account.
 const MAX_PER_BATCH: usize = 128;

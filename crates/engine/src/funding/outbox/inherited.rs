@@ -7,9 +7,9 @@ use tallow_journal::Context;
 
 use super::{Outbox, key_of};
 use crate::funding::{Funding, Parts};
-use crate::history::{Payout, PayoutState};
-use crate::request::Refusal;
 use crate::store::PayoutStage;
+use crate::types::history::{Payout, PayoutState};
+use crate::types::request::Refusal;
 
 const NOT_REPEATED: &str = "the node was restored before it was paid, and it was not asked for again";
 

@@ -142,7 +142,7 @@ fn p6_a_payout_takes_back_what_lies_in_holds() {
     let mut is_paid = || {
         world.answer_asks(&[0]);
         world.run(1.0);
-        world.payout("all", "500", Some(WALLET)) == Ok(crate::history::PayoutState::Paid)
+        world.payout("all", "500", Some(WALLET)) == Ok(crate::types::history::PayoutState::Paid)
     };
     assert!((0..10).any(|_| is_paid()));
 }

@@ -7,7 +7,7 @@ use tallow_money::Total;
 use tallow_wire::WallTime;
 
 use super::world::*;
-use crate::history::{Payout, PayoutState};
+use crate::types::history::{Payout, PayoutState};
 
 /// Books the operator's deposit with this number, unless that is done, and gives its fate.
 fn deposit_for(world: &mut World, number: u8, name: &str, amount: &str) -> Fate {

@@ -3,7 +3,7 @@
 use tallow_money::Total;
 
 use super::world::*;
-use crate::history::PayoutState;
+use crate::types::history::PayoutState;
 
 #[test]
 fn p6_a_payout_that_does_not_divide_among_the_lanes_is_paid() {

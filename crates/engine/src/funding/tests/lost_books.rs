@@ -10,10 +10,10 @@ use tallow_wire::WallTime;
 use super::lost_lines::{restart, to_make_good};
 use super::restores::{join, restore};
 use super::world::*;
-use crate::history::{Payout, PayoutState};
-use crate::request::Refusal;
 use crate::settings::Account;
 use crate::store::Side;
+use crate::types::history::{Payout, PayoutState};
+use crate::types::request::Refusal;
 
 fn transfer(world: &mut World, amount: &str, memo: &str, is_traced: bool) {
     let (to, asset, amount, memo) = (key(NODE), method().asset(), usd(amount), memo.parse().unwrap());

@@ -8,9 +8,9 @@ use super::restores::{join, restore};
 use super::world::*;
 use crate::business::ReviewState;
 use crate::funding::trail::Trail;
-use crate::history::{Payout, PayoutState, own_account};
-use crate::request::Refusal;
 use crate::store::{OwnDoubt, PayoutDoubt};
+use crate::types::history::{Payout, PayoutState, own_account};
+use crate::types::request::Refusal;
 
 pub(super) fn to_make_good(world: &World) -> Signed {
     world.views()[0].to_make_good

@@ -11,7 +11,7 @@ use tallow_wire::WallTime;
 
 use super::restores::restore;
 use super::world::*;
-use crate::history::{Payout, PayoutState, own_account};
+use crate::types::history::{Payout, PayoutState, own_account};
 
 const PAYOUTS: u8 = 8;
 

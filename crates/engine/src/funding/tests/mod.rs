@@ -19,8 +19,8 @@ use tallow_money::Total;
 use self::world::*;
 use super::outbox::MAX_PENDING;
 use crate::books::Load;
-use crate::event::Event;
-use crate::request::Refusal;
+use crate::types::event::Event;
+use crate::types::request::Refusal;
 
 #[test]
 fn p1_a_peer_that_captures_every_top_up_takes_no_more_than_the_hold_limit() {

@@ -4,7 +4,7 @@ use tallow_ledger::{Movement, Order};
 use tallow_money::Total;
 
 use super::world::*;
-use crate::history::PayoutState;
+use crate::types::history::PayoutState;
 
 fn restart(world: &mut World) {
     world.node.journal.commit();

@@ -4,9 +4,9 @@ use tallow_ledger::Movement;
 use tallow_money::{Name, Total};
 
 use super::world::*;
-use crate::history::PayoutState;
-use crate::request::Refusal;
-use crate::view::PayoutWait;
+use crate::types::history::PayoutState;
+use crate::types::request::Refusal;
+use crate::types::view::PayoutWait;
 
 #[test]
 fn p6_a_payout_is_paid_once_wherever_the_node_or_the_hub_crashes() {

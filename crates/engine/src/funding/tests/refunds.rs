@@ -6,9 +6,9 @@ use tallow_wire::{PublicKey, sha256};
 
 use super::world::*;
 use crate::funding::refunds::MAX_SENDERS;
-use crate::history::{Activity, PayoutState, own_account};
 use crate::settings::{Account, Change, Settings};
 use crate::store::entry_key;
+use crate::types::history::{Activity, PayoutState, own_account};
 
 fn transfer(world: &mut World, from: u8, amount: &str, memo: Option<&str>) {
     let (asset, memo) = (method().asset(), memo.map(|memo| memo.parse().unwrap()));

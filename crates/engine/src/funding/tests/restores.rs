@@ -9,7 +9,7 @@ use tallow_wire::WallTime;
 
 use super::world::*;
 use crate::books::Load;
-use crate::history::Activity;
+use crate::types::history::Activity;
 
 /// Starts the hub and its mirrors on this data, and returns what they had. The node is not connected.
 pub(super) fn restore(world: &mut World, data: &MemoryJournal, accepts_loss: bool) -> MemoryJournal {

@@ -6,8 +6,8 @@ use tallow_wire::Endpoint;
 
 use super::restores::{join, restore};
 use super::world::*;
-use crate::event::Event;
 use crate::store::Side;
+use crate::types::event::Event;
 
 fn deposit(world: &mut World, amount: &str) {
     let (to, asset, memo) = (key(NODE), method().asset(), Some(customer()));

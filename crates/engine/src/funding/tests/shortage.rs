@@ -5,9 +5,9 @@ use tallow_money::Total;
 
 use super::world::*;
 use crate::books::Load;
-use crate::event::Event;
-use crate::history::PayoutState;
 use crate::settings::Limits;
+use crate::types::event::Event;
+use crate::types::history::PayoutState;
 
 /// For each tenth of a second the node earns `income`, and each peer is offered a packet of 10.
 fn press(world: &mut World, peers: u8, income: &str, seconds: usize) {

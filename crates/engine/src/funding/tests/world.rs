@@ -13,13 +13,13 @@ use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, PublicKey, Time, WallTime
 use crate::accounts::Accounts;
 use crate::books::{Books, Lane, LaneId, Load};
 use crate::business::BalanceSheet;
-use crate::event::Event;
 use crate::funding::{Counts, Funding, Parts};
 use crate::gate::{Gate, Held};
-use crate::history::{Payout, PayoutState, own_account};
-use crate::request::Refusal;
 use crate::settings::{Account, Limits, OpenAccounts};
 use crate::store::{Party, Record, Side};
+use crate::types::event::Event;
+use crate::types::history::{Payout, PayoutState, own_account};
+use crate::types::request::Refusal;
 
 pub const NODE: u8 = 250;
 pub const OPERATOR: u8 = 251;
@@ -490,7 +490,7 @@ impl World {
         self.make(WALLET, Movement::Transfer { to, asset, amount: usd(amount), memo });
     }
 
-    pub fn views(&self) -> Vec<crate::view::HubAccountView> {
+    pub fn views(&self) -> Vec<crate::types::view::HubAccountView> {
         self.node.machine.funding.view(&self.node.machine.books, &self.node.machine.accounts)
     }
 

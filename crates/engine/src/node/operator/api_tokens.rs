@@ -7,10 +7,10 @@ use tallow_wire::{Malformed, TokenHash};
 
 use super::past::Past;
 use crate::business::{ApiTokens, Role};
-use crate::history::own_account;
 use crate::node::Node;
-use crate::request::{Output, Refusal};
 use crate::store::{Memo, Record, entry_key};
+use crate::types::history::own_account;
+use crate::types::request::{Output, Refusal};
 
 /// What format version 3 knew of the tokens in its configs.
 #[derive(Default)]

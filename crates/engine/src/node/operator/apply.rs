@@ -11,11 +11,11 @@ use tallow_wire::Time;
 
 use super::past::Past;
 use crate::business::{self, Action};
-use crate::history::{Activity, own_account};
 use crate::node::{Engine, Node};
-use crate::request::{Refusal, Reply, Request, Ticket};
 use crate::settings::{Change, Difference, HIDDEN, Proposal, Settings, Versions, name_entries};
 use crate::store::{Memo, Record, entry_key};
+use crate::types::history::{Activity, own_account};
+use crate::types::request::{Refusal, Reply, Request, Ticket};
 
 const CHANGES_AT_ONCE: usize = 512;
 const COMPARED_AT_ONCE: usize = 4096;

@@ -6,9 +6,9 @@ use tallow_ilp::address::{has_prefix, prefixes};
 use tallow_journal::{Context, Urgency};
 
 use crate::node::Node;
-use crate::request::Refusal;
 use crate::settings::{Account, Change, Gateway, Settings};
 use crate::store::Record;
+use crate::types::request::Refusal;
 
 /// Whether each route was learned. Earlier releases did not say, so theirs count as the operator's until they are announced.
 pub(crate) type RouteOrigins = BTreeMap<String, bool>;

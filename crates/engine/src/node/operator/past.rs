@@ -5,10 +5,10 @@ use tallow_journal::{Context, EntryKey};
 use tallow_money::{Method, Name};
 use tallow_wire::{TokenHash, encode, sha256};
 
-use crate::history::own_account;
 use crate::node::Node;
 use crate::settings::{Change, Place};
 use crate::store::{Memo, entry_key};
+use crate::types::history::own_account;
 
 #[derive(Clone, Copy)]
 pub(super) enum Past<'a> {

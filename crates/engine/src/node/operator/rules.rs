@@ -9,9 +9,9 @@ use tallow_wire::{Endpoint, TokenHash};
 
 use super::past::Past;
 use crate::node::Node;
-use crate::request::Refusal;
 use crate::settings::{Change, Peer, Settings, twins, twins_in};
 use crate::store::Memo;
+use crate::types::request::Refusal;
 
 impl Node {
     /// A new owner must not be handed a closed account's money and history by its name.

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use tallow_journal::Context;
 
 use crate::node::Node;
-use crate::request::Refusal;
 use crate::settings::{Change, Gateway, Seed, Settings, Versions};
+use crate::types::request::Refusal;
 
 /// What a node has only until its start.
 #[derive(Default)]

@@ -8,8 +8,8 @@ use tallow_wire::TokenHash;
 
 use crate::business::Keep;
 use crate::node::Node;
-use crate::request::{Refusal, Reply};
 use crate::settings::{Account, Change};
+use crate::types::request::{Refusal, Reply};
 
 impl Node {
     pub(in crate::node) fn set_account(

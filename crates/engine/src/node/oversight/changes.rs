@@ -14,8 +14,8 @@ use tallow_oversight::{Meaning, Need, Role, Roles, Who};
 
 use crate::node::Node;
 use crate::prices::MakerSettings;
-use crate::request::Refusal;
 use crate::settings::{Account, Change, Interledger, Limits, Peer, Settings, name_entries};
+use crate::types::request::Refusal;
 
 pub(super) const SETTERS: Who = Who::AnyOf(Roles::of(&[Role::Accounts, Role::Treasury]));
 

@@ -11,16 +11,16 @@ use tallow_oversight::{KeyState, Meaning, Need, Purse, Roles, Row, Who};
 use tallow_wire::PublicKey;
 
 use super::changes::{SETTERS, differences};
-use crate::address::Address;
 use crate::business::{self, BudgetTerms, FeeSchedule, Id, LostPayouts, Remit, Review, ReviewState, WayBack};
-use crate::history::{Activity, Payout, Receipt, own_account};
 use crate::node::Node;
 use crate::node::screening::check_minimum;
-use crate::payee::Payee;
 use crate::prices::{Adjustment, NewHedge};
-use crate::request::{Doubt, Minimum, Order, Refusal, Reply, Request, check_key};
 use crate::settings::{Account, Change};
 use crate::store::{PayoutDoubt, Unpaid, entry_key};
+use crate::types::address::Address;
+use crate::types::history::{Activity, Payout, Receipt, own_account};
+use crate::types::payee::Payee;
+use crate::types::request::{Doubt, Minimum, Order, Refusal, Reply, Request, check_key};
 
 impl Node {
     /// A request that is plainly wrong is refused here, so that nobody is asked to approve it.
@@ -337,7 +337,7 @@ impl Node {
             Request::RetireHub { hub, payouts, ref paid } => {
                 let rest = payouts.map(|fate| format!("its other pending payouts end as: {fate:?}"));
                 let details = paid.iter().map(|payout| format!("it has paid {payout:?}")).chain(rest);
-                let ended = self.funding.describe_undecided(hub, self.payments.aftermath.asked_at);
+                let ended = self.funding.describe_undecided(hub, self.payments.restore.asked_at);
                 let later = (payouts == Some(LostPayouts::Paid))
                     .then(|| "a payout that is ordered later, and never sent, is returned".into());
                 let details = details.chain(ended).chain(later);

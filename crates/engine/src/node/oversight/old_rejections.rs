@@ -4,16 +4,16 @@ use tallow_journal::Context;
 use tallow_money::Name;
 use tallow_oversight::{Approval, OldRejections};
 
-use crate::history::own_account;
 use crate::node::Node;
 use crate::node::tries::note_rejected_try;
 use crate::store::{Needs, entry_key};
+use crate::types::history::own_account;
 
 impl Node {
     pub(in crate::node) fn close_rejected_keys(&mut self, cx: &mut Context<'_>) {
         // Lost books may have paid such a key after all, which only its repeat can show.
         if matches!(self.old_rejections, OldRejections::Unread)
-            && self.payments.aftermath.expects_repeats(cx.now.wall)
+            && self.payments.restore.expects_repeats(cx.now.wall)
         {
             return;
         }

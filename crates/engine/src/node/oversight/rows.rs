@@ -7,7 +7,7 @@ use tallow_journal::Context;
 use tallow_wire::Time;
 
 use crate::node::Node;
-use crate::request::{Refusal, Request};
+use crate::types::request::{Refusal, Request};
 
 const ROWS_PER_TURN: usize = 64;
 /// Beyond this many pending payments, an account gets only one more row of a file after each [`LONG_PAUSE`].

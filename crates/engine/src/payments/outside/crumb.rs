@@ -7,12 +7,12 @@ use tallow_journal::Context;
 use tallow_money::Total;
 
 use super::change::small_change;
-use crate::order::Order;
-use crate::payments::exact::Exact;
 use crate::payments::host::Host;
+use crate::payments::plan::exact::Exact;
 use crate::payments::plan::{Plan, SMALLEST_SAMPLE, Shipment, Stuck};
-use crate::payments::sending::Sending;
+use crate::payments::send::sending::Sending;
 use crate::routes::MAX_PATH_STEPS;
+use crate::types::order::Order;
 
 impl Host<'_> {
     /// The plan to use in place of `planned`, if that is to bring the rest and rounding would leave it short.

@@ -16,17 +16,17 @@ use tallow_money::{Amount, Round, Total};
 use tallow_wire::{Time, sha256};
 
 use super::packets;
-use crate::address::{Address, INVITATION_MARK};
 use crate::frame::Rejection;
-use crate::history::{Failure, Payment};
 use crate::payments::Payments;
 use crate::payments::Progress;
 use crate::payments::host::Host;
-use crate::payments::progress::Attempt;
-use crate::payments::sending::Sending;
-use crate::request::Refusal;
+use crate::payments::send::progress::Attempt;
+use crate::payments::send::sending::Sending;
 use crate::store::{Outside, Stage};
 use crate::switch::{LONGEST_EXPIRY, MARGIN};
+use crate::types::address::{Address, INVITATION_MARK};
+use crate::types::history::{Failure, Payment};
+use crate::types::request::Refusal;
 
 /// However short a payment's timeout, a packet has time to expire and be asked about before it is reported.
 const MIN_INQUIRY: Duration = LONGEST_EXPIRY.saturating_mul(2);

@@ -11,16 +11,16 @@ use tallow_ilp::stream::Packet;
 use tallow_journal::Context;
 use tallow_money::{Amount, Round, SCALE, Total};
 
-use crate::address::Address;
-use crate::order::Mode;
 use crate::payments::Progress;
-use crate::payments::exact::Exact;
 use crate::payments::host::Host;
+use crate::payments::plan::exact::Exact;
 use crate::payments::plan::{Plan, Shipment, Stuck};
-use crate::payments::progress::Attempt;
-use crate::payments::sending::Sending;
-use crate::payments::totals::less_slippage;
+use crate::payments::send::progress::Attempt;
+use crate::payments::send::sending::Sending;
+use crate::payments::send::totals::less_slippage;
 use crate::routes::MAX_PATH_STEPS;
+use crate::types::address::Address;
+use crate::types::order::Mode;
 
 /// Packets that differ by less than one such part get the same rate.
 const SAME_SIZE: u128 = 1_000_000;

@@ -8,8 +8,8 @@ use tallow_money::{Amount, Name, Ppm, Round, SCALE, Total};
 
 use super::change::small_change;
 use crate::payments::Progress;
-use crate::payments::fees::left_after;
 use crate::payments::host::Host;
+use crate::payments::plan::fees::left_after;
 use crate::payments::plan::{Plan, Stuck};
 
 /// Connectors announce no fees, so the whole way may cost this share,

@@ -5,8 +5,8 @@
 
 use tallow_money::{Amount, Round, Total};
 
-use crate::payments::progress::Attempt;
-use crate::payments::sending::Sending;
+use crate::payments::send::progress::Attempt;
+use crate::payments::send::sending::Sending;
 
 /// So many hops may each keep one such unit.
 const ROUNDING_HOPS: u128 = 2;

@@ -10,10 +10,10 @@ use tallow_money::{Method, Name, Total};
 use tallow_wire::{NodeId, WallTime, decode, encode, sha256};
 
 use super::{Invitations, StreamDetails};
-use crate::address::Address;
 use crate::business::{Id, Incoming, Invoice, Opener, Unpayable};
 use crate::payments::Payments;
-use crate::request::Refusal;
+use crate::types::address::Address;
+use crate::types::request::Refusal;
 
 /// A stored format, since payers keep the name: the method, the amount, the two times, the client and its metadata.
 type Sealed = (Method, Option<Total>, WallTime, u64, [u8; 12], String);

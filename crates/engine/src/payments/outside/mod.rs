@@ -21,4 +21,4 @@ pub(super) use self::exact::Sample;
 pub(super) use self::grain::Grain;
 pub(super) use self::misses::Misses;
 pub use self::receiver::Invitations;
-pub use crate::payee::StreamDetails;
+pub use crate::types::payee::StreamDetails;

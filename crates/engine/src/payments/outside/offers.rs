@@ -6,13 +6,13 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Ppm, Round, Total};
 
 use crate::frame::Rejection;
-use crate::order::{DEFAULT_SLIPPAGE, Minimum};
-use crate::payments::fees::combined;
 use crate::payments::host::Host;
+use crate::payments::plan::fees::combined;
 use crate::payments::plan::{Plan, Shipment, Stuck};
-use crate::payments::progress::Attempt;
-use crate::payments::sending::Sending;
+use crate::payments::send::progress::Attempt;
+use crate::payments::send::sending::Sending;
 use crate::payments::{Payments, Progress};
+use crate::types::order::{DEFAULT_SLIPPAGE, Minimum};
 
 /// Nothing tells a price that nobody confirms from a theft, so however low the payer's minimum, it may cost only this.
 const MOST_UNCONFIRMED: Ppm = Ppm(100_000);

@@ -7,17 +7,17 @@ use tallow_money::{Amount, Ppm, Round, SCALE, Total};
 use tallow_wire::{Time, hmac};
 
 use crate::frame::{Handover, PacketId, Part};
-use crate::history::Payment;
-use crate::order::DEFAULT_SLIPPAGE;
 use crate::payments::Progress;
 use crate::payments::envelope::{Envelope, aim_frame, unpaid_frame};
-use crate::payments::fees::left_after;
 use crate::payments::plan::Plan;
-use crate::payments::progress::Attempt;
-use crate::payments::sending::Sending;
+use crate::payments::plan::fees::left_after;
+use crate::payments::send::progress::Attempt;
+use crate::payments::send::sending::Sending;
 use crate::store::{Outside, Stage};
 use crate::switch::{LONGEST_EXPIRY, LONGEST_SWAP_EXPIRY, MARGIN};
 use crate::switch::{LateFulfill, Outcome, Switch, owed_data};
+use crate::types::history::Payment;
+use crate::types::order::DEFAULT_SLIPPAGE;
 
 /// The one stream on which this node sends.
 const STREAM: u64 = 1;

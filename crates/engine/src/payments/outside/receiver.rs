@@ -11,17 +11,17 @@ use tallow_wire::{NodeId, SecretKey, hmac, sha256};
 
 use super::StreamDetails;
 use super::misses::{Offer, Ruling};
-use crate::address::{Address, INVITATION_MARK};
 use crate::business::{Id, Invoice, Unpayable};
 use crate::frame::{Bundle, Part, Rejection};
-use crate::history::Receipt;
 use crate::payments::Payments;
 use crate::payments::envelope::{Envelope, aim_of, unpaid_of};
 use crate::payments::host::Host;
-use crate::payments::receipts::{check_at_hand, fetch_receipt};
+use crate::payments::receive::receipts::{check_at_hand, fetch_receipt};
 use crate::store::{Needs, Outside};
 use crate::switch::{Passage, Reception};
-use crate::upstream::Upstream;
+use crate::types::address::{Address, INVITATION_MARK};
+use crate::types::history::Receipt;
+use crate::types::upstream::Upstream;
 
 /// AES-GCM is safe for twice as many under one key, and both ends use it.
 const MAX_PACKETS: u64 = 1 << 31;
@@ -75,7 +75,7 @@ impl Payments {
         let name = Address::split(bundle.destination).and_then(|(_, rest)| rest.split_once('.'));
         needs.invoice(cx, to.account, name.and_then(|(_, name)| self.invoice_id(to.node, to.account, name)));
         check_at_hand(&needs)?;
-        let (key, mut receipt) = open_receipt(cx, &to, bundle.destination, self.aftermath.was_restored())?;
+        let (key, mut receipt) = open_receipt(cx, &to, bundle.destination, self.restore.was_restored())?;
         let seal = |kind, amount: Amount, frames| {
             envelope.seal(data, &Packet { kind, sequence: request.sequence, amount: amount.0, frames })
         };
@@ -125,13 +125,13 @@ impl Payments {
         let is_taken = ruling == Ruling::Take;
         let is_paid = is_taken && amount > Amount::ZERO;
         let (arrived, amount) = (amount, credit.filter(|_| is_taken).unwrap_or(amount));
-        let is_doubted = matches!(&invoice, Some(Ok(it)) if self.aftermath.may_have_been_paid(it));
+        let is_doubted = matches!(&invoice, Some(Ok(it)) if self.restore.may_have_been_paid(it));
         let is_withheld = host.withholds(&receipt, passage.upstream, is_doubted);
         if is_paid {
             host.check_room_for_review(&to, is_doubted)?;
             self.check_ceiling(host, &to, amount)?;
             self.afford_receipt(cx, host, &passage, &to)?;
-            if receipt.delivered > Total::ZERO && self.aftermath.expects_repeats(cx.now.wall) {
+            if receipt.delivered > Total::ZERO && self.restore.expects_repeats(cx.now.wall) {
                 let grown = Receipt::grown_since_restore(cx, to.account, Id { bytes: key });
                 if grown.find(cx).is_none() {
                     grown.write(cx, &true);

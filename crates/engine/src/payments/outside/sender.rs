@@ -12,18 +12,18 @@ use tallow_wire::{Time, WallTime};
 use super::fair::TOO_DEAR;
 use super::{Sample, StreamDetails, packets};
 use crate::frame::Rejection;
-use crate::payee::Payee;
 use crate::payments::Payments;
 use crate::payments::Progress;
 use crate::payments::envelope::Envelope;
 use crate::payments::host::Host;
 use crate::payments::plan::{Plan, Stuck};
-use crate::payments::progress::Attempt;
-use crate::payments::sending::{PROMPT_RETRIES, Sending};
-use crate::request::{Minimum, Order, Refusal};
+use crate::payments::send::progress::Attempt;
+use crate::payments::send::sending::{PROMPT_RETRIES, Sending};
 use crate::routes;
 use crate::store::{Outside, Stage};
 use crate::switch::{Outcome, lesson};
+use crate::types::payee::Payee;
+use crate::types::request::{Minimum, Order, Refusal};
 
 /// An amount in the receiver's units must fit 64 bits, which at a finer scale is less than one whole unit.
 const MAX_SCALE: u8 = 19;
@@ -46,7 +46,7 @@ impl Payments {
         let unreachable = || Refusal::Unreachable(format!("no route covers {}", details.destination));
         let exit = host.switch.exit_for(&host.parts, order.account, &details.destination);
         // The lost books may have had a route. It is sought again if the operator sends the payment.
-        let for_now = self.aftermath.may_pay_twice().then_some((host.parts.id, order.from));
+        let for_now = self.restore.may_pay_twice().then_some((host.parts.id, order.from));
         let exit = exit.or(for_now).ok_or_else(unreachable)?;
         Ok(Some(Box::new(Outside {
             details,

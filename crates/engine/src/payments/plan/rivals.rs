@@ -6,7 +6,7 @@
 use tallow_money::{Ppm, Round};
 
 use super::{Plan, Shipment, Stuck, Surveyor};
-use crate::payments::fees::fee_of;
+use crate::payments::plan::fees::fee_of;
 use crate::routes::{Demand, Path, Routes, Want};
 
 /// Prices that lie closer count as equal, or all senders would pile onto one maker.

@@ -1,8 +1,8 @@
 //! A payment's attempts and its end. Every payment has these, so they leave out what its order says already.
 
 use super::*;
-use crate::address::Address;
-use crate::failure::{LoggedAttempt, RouteHop};
+use crate::types::address::Address;
+use crate::types::failure::{LoggedAttempt, RouteHop};
 
 /// The bits of a hop's first byte. Its node follows unless the first is set, and its method unless either other is.
 const IS_RECEIVER: u8 = 1;

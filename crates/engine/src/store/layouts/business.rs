@@ -3,12 +3,12 @@ use std::collections::BTreeMap;
 use tallow_oversight::Roles;
 
 use super::*;
-use crate::address::Address;
 use crate::business::{
     Action, Disbursement, FeeSchedule, HubDeposit, Id, Invoice, InvoiceState, Opener, PayeeDetails, Payer,
     QuoteId, ReviewState, Tariff,
 };
 use crate::store::periods::{Turn, Turns};
+use crate::types::address::Address;
 
 layout!(
     struct Policy {

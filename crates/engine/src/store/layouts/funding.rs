@@ -2,12 +2,12 @@ use tallow_ledger::{Decisions, Mark};
 
 use super::*;
 use crate::business::HubDeposit;
-use crate::history::{Payout, PayoutState};
 use crate::store::trail::Untraced;
 use crate::store::{
     DoubtedLines, HubProgress, Loss, LostLine, LostPayout, OwnDoubt, PayoutDoubt, PayoutStage, Question,
     Spill, Step, TrailPage,
 };
+use crate::types::history::{Payout, PayoutState};
 
 layout!(enum FundingRecord {
     0 => Progress(hub: Name, progress: HubProgress),

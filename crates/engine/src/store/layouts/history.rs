@@ -3,14 +3,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallow_oversight::Notice;
 
 use super::*;
-use crate::address::Address;
 use crate::business::{Action, Id, Invoice, PayeeDetails, Payer};
-use crate::history::{Activity, Credit, Payment, Payout, Receipt};
-use crate::origin::Origin;
 use crate::prices::{Hedge, Trade};
-use crate::statement::Booking;
 use crate::store::ClosedAccounts;
 use crate::store::HistoryRow;
+use crate::types::address::Address;
+use crate::types::history::{Activity, Credit, Payment, Payout, Receipt};
+use crate::types::origin::Origin;
+use crate::types::statement::Booking;
 
 layout!(enum Activity {
     0 => Sent(payment: Box<Payment>),

@@ -35,11 +35,11 @@ use super::{
     Closing, Counters, FlightRecord, FundingRecord, Gathering, Handed, KeptAnswer, LaneId, LowFee, Party,
     Periods, Progress, Record, Recourse, Restore, Return, Side, StakeRecord, Sums, Transfer, UnpaidList,
 };
-use crate::band::{Band, Move, MoveAction, Watched};
 use crate::business::{ApiTokens, BudgetTerms, Earnings, FirmQuote, Policy, Review};
 use crate::frame::{BundleId, PacketId};
 use crate::routes::{Conversions, Offer, Profile};
 use crate::settings::{Account, Change, Versions};
+use crate::types::band::{Band, Move, MoveAction, Watched};
 
 scalars!(Amount, Ppm, Name, Method, WallTime, PublicKey, ExchangeKey, NodeId, TokenHash, BundleId, PacketId);
 

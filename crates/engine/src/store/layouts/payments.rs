@@ -2,18 +2,18 @@ use tallow_journal::BootTime;
 
 use super::attempts::{After, Log};
 use super::*;
-use crate::address::Address;
 use crate::business::{Id, PayeeDetails, Payer, PaymentStatus, QuoteId, Tariff};
-use crate::failure::LoggedAttempt;
 use crate::frame::Hop;
 use crate::frame::PacketId;
-use crate::history::Derived;
-use crate::history::{Failure, News, Payment, PaymentState, Returned};
-use crate::order::{Minimum, Mode, Order};
-use crate::origin::{Recall, Voucher};
-use crate::payee::{Bill, Payee, StreamDetails};
 use crate::store::Repeat;
 use crate::store::{Attempt, Closing, ClosingKey, Cover, Outside, Stage, Stripe};
+use crate::types::address::Address;
+use crate::types::failure::LoggedAttempt;
+use crate::types::history::Derived;
+use crate::types::history::{Failure, News, Payment, PaymentState, Returned};
+use crate::types::order::{Minimum, Mode, Order};
+use crate::types::origin::{Recall, Voucher};
+use crate::types::payee::{Bill, Payee, StreamDetails};
 
 scalars!(BootTime);
 

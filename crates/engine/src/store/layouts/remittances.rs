@@ -1,9 +1,9 @@
 use super::*;
-use crate::address::Address;
 use crate::business::{Id, QuoteId};
-use crate::history::Returned;
-use crate::origin::{Origin, Recall, Voucher};
 use crate::store::Cover;
+use crate::types::address::Address;
+use crate::types::history::Returned;
+use crate::types::origin::{Origin, Recall, Voucher};
 
 layout!(
     struct Gathering {

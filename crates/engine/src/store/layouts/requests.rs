@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use super::*;
-use crate::address::Address;
 use crate::business::{self, FeeSchedule, Id, Keep, LostPayouts, Remit, WayBack};
-use crate::order::{DEFAULT_SLIPPAGE, Minimum, Order, Purpose};
-use crate::payee::StreamDetails;
 use crate::prices::{Adjustment, HedgeSide, NewHedge, Price};
-use crate::request::{Doubt, LostReceipt, Request};
 use crate::store::codec::{read_whole, with_written};
+use crate::types::address::Address;
+use crate::types::order::{DEFAULT_SLIPPAGE, Minimum, Order, Purpose};
+use crate::types::payee::StreamDetails;
+use crate::types::request::{Doubt, LostReceipt, Request};
 
 /// As `layout!`, for some of an enum's variants. Each is written as its pattern, and then the fields that are stored.
 /// Nobody waits for the answer to an approved request, so its `wait` is zero.

@@ -1,8 +1,8 @@
 use tallow_wire::Signature;
 
 use super::*;
-use crate::address::Address;
 use crate::business::{Disbursement, Id, PayeeDetails, PaymentStatus, RemittanceState, SignedStatus};
+use crate::types::address::Address;
 
 scalars!(Signature);
 
