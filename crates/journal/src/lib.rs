@@ -15,7 +15,6 @@ mod log;
 mod machine;
 pub mod memory;
 mod mirror;
-pub mod pacing;
 mod parcel;
 mod process;
 mod protocol;
@@ -41,6 +40,6 @@ pub use process::{
     StandbyStatus, host_of, mirrors_needed, read_tail,
 };
 pub use protocol::MachineId;
-pub use service::{Io, Service};
+pub use service::{Heard, Io, Service};
 pub use settings::{Eager, JournalSettings, Sizes, StandbySettings};
 pub use watch::Watch;

@@ -1,15 +1,33 @@
 //! The contract between a process's logic and its driver, which is the server or the simulator.
 
-use tallow_wire::{NetEvent, Network, Now, Time};
+use tallow_wire::{Conn, NetEvent, Network, Now, Time};
 
 use crate::Disk;
-use crate::pacing::Heard;
 
 /// The world, as a driver lends it for one call.
 pub struct Io<'a> {
     pub now: Now,
     pub net: &'a mut dyn Network,
     pub disk: &'a mut dyn Disk,
+}
+
+/// A sketch of a set of connections, which fall into 64 places.
+#[derive(Clone, Copy, Default)]
+pub struct Heard(u64);
+
+impl Heard {
+    pub fn and(self, conn: Conn) -> Self {
+        // Fibonacci hashing, since numbers may be any multiple apart.
+        Self(self.0 | 1 << (conn.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58))
+    }
+
+    pub fn and_all(self, others: Self) -> Self {
+        Self(self.0 | others.0)
+    }
+
+    pub fn places(self) -> u32 {
+        self.0.count_ones()
+    }
 }
 
 /// A [`Process`](crate::Process) or a [`Mirror`](crate::Mirror).

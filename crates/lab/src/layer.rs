@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tallow_engine::{Engine, Node, Output, Request, Ticket};
-use tallow_journal::pacing::Shortage;
 use tallow_journal::{Checkpoint, Context, LaterRecords, Lookup, Machine};
+use tallow_scheduler::Shortage;
 use tallow_wire::{Conn, Endpoint, Malformed, NetEvent, Network, Now, PublicKey, Time, earliest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

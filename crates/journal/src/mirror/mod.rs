@@ -15,9 +15,9 @@ use tallow_wire::{Conn, NetEvent, PublicKey, Time};
 
 use crate::epoch::Epoch;
 use crate::failure::Failure;
-use crate::pacing::Heard;
 use crate::parcel::Parcel;
 use crate::protocol::{MachineId, Presence, Run};
+use crate::service::Heard;
 use crate::store::{Replica, Store};
 use crate::{Io, Service, Sizes};
 use client::Client;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use tallow_journal::pacing::Ticks;
+use tallow_scheduler::Ticks;
 use tallow_wire::Time;
 
 /// The kernel counts in ticks of this length.

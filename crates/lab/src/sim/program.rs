@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tallow_engine::{Engine, Node, Settings};
 use tallow_journal::memory::{Objects, ShelvedHistory};
-use tallow_journal::pacing::{LONGEST_ROUND_MS, Pace};
 use tallow_journal::{GatewaySettings, JournalSettings, Machine, Mirror, Process, Service, StandbySettings};
 use tallow_ledger::Hub;
+use tallow_scheduler::{LONGEST_ROUND_MS, Pace};
 use tallow_wire::{Endpoint, PublicKey, SecretKey};
 
 use super::hardware::Hardware;

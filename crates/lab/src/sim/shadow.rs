@@ -6,11 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tallow_engine::{Engine, Node, Output, Request, Ticket};
-use tallow_journal::pacing::Shortage;
 use tallow_journal::{
     BackedUp, Boot, Checkpoint, Context, Entry, EntryKey, Journal, LaterRecords, Lookup, Machine, Position,
     Urgency, Whereabouts,
 };
+use tallow_scheduler::Shortage;
 use tallow_wire::{Malformed, NetEvent, Time};
 
 /// How the reason begins.

@@ -245,7 +245,7 @@ impl ProcessConfig {
     }
 
     const fn default_longest_round_ms() -> u8 {
-        tallow_journal::pacing::LONGEST_ROUND_MS
+        tallow_scheduler::LONGEST_ROUND_MS
     }
 }
 

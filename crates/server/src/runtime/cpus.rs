@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tallow_journal::pacing::Ticks;
+use tallow_scheduler::Ticks;
 
 pub fn read() -> Option<Ticks> {
     Some(add_up(&fs::read_to_string("/proc/stat").ok()?, allowed_cpus()?))

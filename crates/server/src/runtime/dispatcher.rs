@@ -8,8 +8,8 @@ use std::vec;
 
 use rustc_hash::FxHashMap;
 use tallow_engine::{Engine, Node, Output, Refusal, Reply, Request, Status, Ticket};
-use tallow_journal::pacing::Intake;
 use tallow_journal::{JournalStatus, Process, Service};
+use tallow_scheduler::Intake;
 use tallow_wire::SecretKey;
 use tokio::sync::{mpsc, oneshot};
 

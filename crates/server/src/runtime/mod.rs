@@ -20,10 +20,10 @@ mod watcher;
 use std::path::Path;
 use std::sync::Arc;
 
-use tallow_journal::pacing::Pace;
 use tallow_journal::{JournalSettings, Machine, MachineId, Mirror, MirrorLists, Process, Service, Sizes};
 use tallow_ledger::Hub;
 use tallow_net::{Sockets, Transport};
+use tallow_scheduler::Pace;
 use tallow_wire::{Now, SecretKey};
 
 use crate::api::{Monitor, Vitals};

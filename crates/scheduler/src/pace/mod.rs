@@ -1,5 +1,4 @@
-//! When the next round may begin, when a long one commits, and how long it takes in requests. It reads no clock and
-//! never sleeps, so the server and the simulator both run it.
+//! When the next round may begin, and when a long one commits.
 //!
 //! A round costs a commit and a write for each link, however little it carries. So on a busy machine rounds are
 //! spaced out, and each carries more. For a given cost in all, the total wait is least when each process spaces its
@@ -7,17 +6,15 @@
 
 mod callers;
 mod crowding;
-mod intake;
 mod rate;
 
 use std::time::Duration;
 
 use callers::Callers;
-pub use callers::Heard;
 use crowding::Crowding;
 pub use crowding::Ticks;
-pub use intake::Intake;
 use rate::Rate;
+use tallow_journal::Heard;
 use tallow_wire::{Conn, Time};
 
 /// How far a node's or hub's round may be stretched, unless its config says otherwise.
