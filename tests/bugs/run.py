@@ -23,10 +23,14 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
-from queue import Queue
 
 HERE = Path(__file__).resolve().parent
-FIRST_PORT, PORTS_EACH, MOST_JOBS = 8000, 400, 60
+# Each case has a loopback of its own, so all can use the same ports, and so can two runs at once.
+OWN_NETWORK = ["unshare", "--net", *["--map-root-user"] * (os.geteuid() != 0)]
+OWN_NETWORK += ["sh", "-c", 'ip link set lo up || exit 2; exec "$@"', "sh"]
+PORTS = "8000-31999"
+# Most cases only wait: they compute for a tenth of their time.
+JOBS_PER_CORE = 6
 # The seconds and the CPU seconds of the slow cases. `--record` writes it again.
 TIMES = HERE / "times.tsv"
 SLOW_S, HEAVY_CPU_S = 30, 8
@@ -42,7 +46,7 @@ LONG_S = {
 }
 # A simulation only computes, so a busy machine stretches it.
 SIMULATION_PATIENCE_S = 1800
-# These run last, alone, with all the ports. A timed one compares two runs, so both need the same quiet cores.
+# These run last, alone. A timed one compares two runs, so both need the same quiet cores.
 ALONE = {
     "payments/closings-crawl-after-outage": "timed",
     "journal/standby-ready-before-its-index": "large",
@@ -129,15 +133,16 @@ def expected_to_fail() -> set[str]:
     return {script for scripts in bugs.values() for script in scripts}
 
 
-def run(case: Case, control: bool, ports: range) -> tuple[str, str, float]:
+def run(case: Case, control: bool) -> tuple[str, str, float]:
     """The verdict, what the script printed, and the CPU seconds that it took with its children."""
     environment = os.environ | {
         "TALLOW_BIN": os.path.abspath(os.environ.get("TALLOW_BIN", "target/release/tallow")),
-        "TALLOW_PORTS": f"{ports[0]}-{ports[-1]}",
+        "TALLOW_PORTS": PORTS,
         "PYTHONPATH": str(HERE / "support"),
         "PYTHONDONTWRITEBYTECODE": "1",
     }
-    command = [sys.executable, "-uc", LAUNCH, str(HERE / f"{case.script}.py"), *case.options, *["--control"] * control]
+    script = [str(HERE / f"{case.script}.py"), *case.options, *["--control"] * control]
+    command = [*OWN_NETWORK, sys.executable, "-uc", LAUNCH, *script]
     with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryDirectory() as folder:
         environment["TMPDIR"] = folder
         os.chmod(folder, 0o755)  # Some scripts run a process as another user.
@@ -159,33 +164,30 @@ def main() -> int:
     parser.add_argument("names", nargs="*", metavar="NAME")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all must hold")
     cores = len(os.sched_getaffinity(0))
-    parser.add_argument("--jobs", type=int, default=min(MOST_JOBS, 4 * cores), help="the most cases at a time")
+    parser.add_argument("--jobs", type=int, default=JOBS_PER_CORE * cores, help="the most cases at a time")
     parser.add_argument("--size", choices=[*SIDE_BY_SIDE, "large", "timed", "load"], help="only one kind")
     parser.add_argument("--part", default="1-1", metavar="N-M", help="only the Nth of every M cases")
     parser.add_argument("--record", action="store_true", help="update the times by which cases are scheduled")
     arguments = parser.parse_args()
-    if not 1 <= arguments.jobs <= MOST_JOBS:
-        parser.error(f"--jobs is from 1 to {MOST_JOBS}")
+    if arguments.jobs < 1:
+        parser.error("--jobs is at least 1")
+    # `unshare` exits with 1 if it is refused, which would read as a bug of every case.
+    if subprocess.run([*OWN_NETWORK, "true"], check=False).returncode:
+        sys.exit("each case needs a network namespace: run this as root, or allow user namespaces")
     excused = set() if arguments.control else expected_to_fail()
-    ports = range(FIRST_PORT, FIRST_PORT + PORTS_EACH * MOST_JOBS)
-    free: Queue[range] = Queue()
-    for start in range(0, PORTS_EACH * arguments.jobs, PORTS_EACH):
-        free.put(ports[start : start + PORTS_EACH])
-
     times = recorded_times()
 
     def is_open(case: Case) -> bool:
         return bool({case.script, str(case)} & excused)
 
     def judge(case: Case) -> str:
-        own, began = free.get(), time.monotonic()
-        verdict, output, cpu = run(case, arguments.control, ports if case.is_alone else own)
-        free.put(own)
+        began = time.monotonic()
+        verdict, output, cpu = run(case, arguments.control)
         times[str(case)] = (time.monotonic() - began, cpu)
         is_excused = is_open(case) and "--control" not in case.options and verdict != "NOT RUN"
         outcome = "open" if is_excused else "passed" if verdict == "holds" else "FAILED"
         said = output if outcome == "FAILED" else output.splitlines()[-1]
-        print(f"{outcome:7}{verdict:8}{case} ({time.monotonic() - began:.0f} s): {said}", flush=True)
+        print(f"{outcome:7}{verdict:8}{case} ({time.monotonic() - began:.0f} s, {cpu:.0f} of CPU): {said}", flush=True)
         return outcome
 
     chosen = cases(set(arguments.names))
