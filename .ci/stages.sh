@@ -71,7 +71,7 @@ drills_and_large_bugs() {
 }
 promises_and_timed_bugs() { each "nextest 'binary_id(tallow::promises)'" "alone tests/bugs/run.py --size timed"; }
 upgrade() {
-  local check="alone python3 tests/checker run --tallow $TALLOW_BIN --upgrade-from $TALLOW_RELEASED"
+  local check="alone python3 tests/checker run --tallow $TALLOW_BIN --upgrade-from $releases/40d0345f"
   check+=" --rate 25 --seconds 30 --gap 0.8 --nodes 6"
   local plain status=0
   (set -o pipefail && $check 2>&1 | sed 's/^/plain: /') &

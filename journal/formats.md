@@ -39,6 +39,9 @@ The first recording had 600 payments, and showed no checkpoint and no archive fi
 with a position, a payment that the receiver took unheard, a withdrawal that the hub never saw, and accounts whose names differ only in
 case. Sealed bytes do not compress, but the mirrors' copies repeat them, so xz packs 9 MB of folders into 1.6.
 
+Each later recording adds what its release could newly store. That of version 5 has eight payments that failed for different causes, a
+payroll with a row that failed twice, a node that was killed amid its restore, and one that has finished with a payment still to decide.
+
 ## The link's frames
 
 A node ignores a frame whose kind it does not know, and bytes after the end of one that it does. The lab's witness must read frames the same

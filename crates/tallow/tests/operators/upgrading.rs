@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::ops::Range;
 use std::process::Command;
 
 use serde_json::Value;
@@ -14,9 +15,10 @@ use crate::world::{World, eventually, four_free_ports};
 const OPERATORS: [&str; 5] = ["hub", "alice", "bob", "carol", "dora"];
 /// Since version 3. Erin and Hugo pay Gail through Fred, and all were killed with money in flight.
 const LINE: [&str; 4] = ["erin", "fred", "gail", "hugo"];
-/// Each process, or a process and its mirrors, was recorded on the ports from one of these.
-const FIRST_PORTS: [u16; 13] =
-    [19700, 19710, 19720, 19730, 19740, 19750, 19760, 19770, 19780, 19790, 19800, 19810, 19820];
+/// Since version 5. Both were restored from a backup that lacks a payment to Gail, and only Jane has finished.
+const RESTORED: [&str; 2] = ["ivan", "jane"];
+/// Each process, or a process and its mirrors, was recorded on the ports from every tenth of these.
+const RECORDED_PORTS: Range<u16> = 19700..19850;
 
 /// What it shows goes by the calendar, so it has a test of its own.
 const APPROVALS: &str = "/approvals";
@@ -27,14 +29,14 @@ fn unpack(version: u8) -> (World, Value) {
     let archive = format!("{}/../../tests/fixtures/version-{version}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let unpacked = Command::new("tar").arg("-xof").arg(archive).current_dir(world.path(".")).status();
     assert!(unpacked.unwrap().success());
-    let ports = FIRST_PORTS.map(|old| (old, four_free_ports()));
+    let ports = Vec::from_iter(RECORDED_PORTS.step_by(10).map(|old| (old, four_free_ports())));
     let relocate = |config: String| {
         let moves = ports.iter().flat_map(|(old, new)| (0..4).map(move |next| (old + next, new + next)));
         moves.fold(config.replace("$ROOT", world.path(".").to_str().unwrap()), |config, (old, new)| {
             config.replace(&format!("127.0.0.1:{old}"), &format!("127.0.0.1:{new}"))
         })
     };
-    for operator in OPERATORS.into_iter().chain(LINE) {
+    for operator in OPERATORS.into_iter().chain(LINE).chain(RESTORED) {
         let configs = ["", "mirror-1/", "mirror-2/", "mirror-3/", "spare/", "standby/"]
             .map(|folder| format!("{operator}/{folder}tallow.toml"));
         configs.iter().filter(|file| world.path(file).exists()).for_each(|file| world.edit(file, relocate));
@@ -83,17 +85,19 @@ fn begin(world: &mut World, node: &str) {
 }
 
 fn redirect(world: &World, operator: &str) {
+    get(world, operator, "/status");
+    world.edit_settings(operator, |settings| with_new_ports(world, operator, settings));
+}
+
+fn with_new_ports(world: &World, operator: &str, settings: String) -> String {
     let names_hub = names_hub(world, operator);
     let read = |file: &str| fs::read_to_string(world.path(file)).unwrap();
     let ports: Vec<(u16, u16)> = serde_json::from_str(&read("ports.json")).unwrap();
     let config = read(&format!("{operator}/tallow.toml"));
     let moves = ports.iter().map(|(old, new)| [old, new].map(|port| format!("127.0.0.1:{port}")));
-    get(world, operator, "/status");
-    world.edit_settings(operator, |settings| {
-        moves
-            .filter(|[_, new]| !names_hub || config.contains(new))
-            .fold(settings, |settings, [old, new]| settings.replace(&old, &new))
-    });
+    moves
+        .filter(|[_, new]| !names_hub || config.contains(new))
+        .fold(settings, |settings, [old, new]| settings.replace(&old, &new))
 }
 
 /// With its mirrors, and without its standby.
@@ -213,6 +217,13 @@ fn without_hub(books: &Value) -> Vec<[Total; 5]> {
     books.as_array().unwrap().iter().map(figures).collect()
 }
 
+/// The calendar goes on, and the recording does not.
+fn undo_expiry(invoice: &mut Value) {
+    if invoice.get("state").is_some_and(|state| state == "expired") {
+        invoice["state"] = "open".into();
+    }
+}
+
 /// With no peer or hub up, nothing can have moved.
 fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
     let shown = &shown["nodes"][operator];
@@ -227,6 +238,7 @@ fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
         // The payment to an outside receiver may have timed out since.
         let mut entries = history(world, operator, account);
         entries.retain(|entry| entry["sent"]["order"]["key"] != "outside");
+        entries.iter_mut().filter_map(|entry| entry.get_mut("invoice")).for_each(undo_expiry);
         let old = old["history"].as_array().unwrap();
         assert_eq!(entries.len(), old.len(), "{operator}'s {account}");
         entries.iter().zip(old).for_each(|(new, old)| assert!(covers(new, old), "{new} was {old}"));
@@ -234,10 +246,7 @@ fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
     for (path, old) in shown["paths"].as_object().into_iter().flatten().filter(|(path, _)| *path != APPROVALS)
     {
         let mut new = get(world, operator, path);
-        // The calendar goes on, and the recording does not.
-        if new.get("state").is_some_and(|state| state == "expired") {
-            new["state"] = "open".into();
-        }
+        undo_expiry(&mut new);
         // A payment that has not ended goes on at once, and says why its receiver cannot be reached.
         let pending = new.get_mut("payments").and_then(Value::as_array_mut).into_iter().flatten();
         for (new, old) in pending.zip(old["payments"].as_array().into_iter().flatten()) {
@@ -282,8 +291,22 @@ fn what_version_4_stored_opens_with_the_same_balances_history_and_settings() {
 }
 
 #[test]
+fn what_version_5_stored_opens_with_the_same_balances_history_and_settings() {
+    opens_the_same(5);
+}
+
+#[test]
 fn the_backups_approvals_and_overdue_flights_of_version_4_are_all_there() {
-    let (mut world, shown) = unpack(4);
+    keeps_backups_approvals_and_overdue_flights(4);
+}
+
+#[test]
+fn the_backups_approvals_and_overdue_flights_of_version_5_are_all_there() {
+    keeps_backups_approvals_and_overdue_flights(5);
+}
+
+fn keeps_backups_approvals_and_overdue_flights(version: u8) {
+    let (mut world, shown) = unpack(version);
     for operator in ["hub", "gail", "hugo"] {
         // The calendar goes on. Only a backup that was read whole, and whose books add up, is refused for its age.
         let verified = world.output_of(operator, "tallow backup verify");
@@ -298,7 +321,8 @@ fn the_backups_approvals_and_overdue_flights_of_version_4_are_all_there() {
     start_alone(&mut world, "hugo");
     let new = get_with(&world, "hugo", "/approvals", shown["tokens"]["ann"][0].as_str(), "200");
     // They wait for a week from the day of the recording, and are then listed as expired.
-    let all = Vec::from_iter(["waiting", "recent"].iter().flat_map(|list| new[list].as_array().unwrap()));
+    let ended = new["recent"].as_array().unwrap().iter().map(|entry| &entry["approval"]);
+    let all = Vec::from_iter(new["waiting"].as_array().unwrap().iter().chain(ended));
     let old = shown["nodes"]["hugo"]["paths"][APPROVALS]["waiting"].as_array().unwrap();
     assert_eq!(old.len(), 4);
     for old in old {
@@ -379,6 +403,88 @@ fn losses_and_unpaid_packets_that_version_3_stored_stay_and_what_was_in_flight_a
     assert_eq!([balance("hugo"), balance("gail")], [before("hugo") - sent, before("gail") + delivered]);
 }
 
+/// Starts the hub, Fred, Gail and those who pay her through him.
+fn start_line(world: &mut World, payers: &[&str]) {
+    start(world, "hub");
+    for operator in ["fred", "gail"].iter().chain(payers) {
+        start(world, operator);
+    }
+    // The hub's other members stay away.
+    await_output(world, "hub", "tallow status", "tallow vouch");
+    world.run("hub", "tallow vouch");
+}
+
+#[test]
+fn remittances_that_waited_in_version_5_are_paid_out_and_its_failed_payments_stay_failed() {
+    let (mut world, shown) = unpack(5);
+    start_line(&mut world, &[]);
+    start_alone(&mut world, "hugo");
+    // His settings change only with Ann's approval.
+    let settings = with_new_ports(&world, "hugo", world.run("hugo", "tallow settings export"));
+    fs::write(world.path("hugo/settings.toml"), settings).unwrap();
+    let asked = world.fail("hugo", "tallow settings apply settings.toml", 7);
+    let (approval, ann) = (asked.split_whitespace().last().unwrap(), &shown["tokens"]["ann"][0]);
+    world.run("hugo", &format!("tallow approve {approval} --token={ann}"));
+
+    let old = shown["nodes"]["hugo"]["paths"].as_object().unwrap();
+    let before = dollars(&shown["nodes"]["hugo"]["accounts"]["main"]["balances"]);
+
+    let failed = Vec::from_iter(old.iter().filter(|(_, payment)| payment["state"] == "failed"));
+    assert_eq!(failed.len(), 8);
+    for (path, payment) in failed {
+        assert_eq!(get(&world, "hugo", path)["failure"]["code"], payment["failure"]["code"], "{path}");
+        let key = payment["order"]["key"].as_str().unwrap();
+        world.output("hugo", &format!("tallow payment {key}"), 3);
+    }
+    world.output("hugo", "tallow pay --file bonus.csv --key bonus", 5);
+
+    let id = |key: &str| old[&format!("/accounts/main/payments/{key}")]["id"].as_str().unwrap();
+    world.run("gail", &format!("tallow remittance take {} -a bureau --key till", id("waiting")));
+    for key in ["waiting", "taken"] {
+        world.run("gail", &format!("tallow remittance paid-out {} -a bureau --reference slip", id(key)));
+        eventually(&format!("Hugo hears that `{key}` is paid out"), || {
+            get(&world, "hugo", &format!("/accounts/main/payments/{key}"))["status"]["state"] == "paid_out"
+        });
+    }
+    assert_eq!(dollars(&get(&world, "hugo", "/accounts/main")["balances"]), before);
+}
+
+#[test]
+fn restores_that_version_5_began_go_on_and_pay_nothing_twice() {
+    let (mut world, shown) = unpack(5);
+    start_line(&mut world, &RESTORED);
+    let gail = shown["names"]["gail"]["address"].as_str().unwrap();
+    let balance = |operator| dollars(&get(&world, operator, "/accounts/main")["balances"]);
+    let before = |operator: &str| dollars(&shown["nodes"][operator]["accounts"]["main"]["balances"]);
+
+    for operator in RESTORED {
+        world.run(operator, &format!("tallow pay {gail} 13 USD --key lost"));
+    }
+    world.run("ivan", "tallow restore --finish");
+    assert_eq!(
+        ["ivan", "jane", "gail"].map(balance),
+        [before("ivan") - Total::whole(13), before("jane"), before("gail")]
+    );
+    for operator in RESTORED {
+        await_output(&world, operator, "tallow restore --undecided", "unsure");
+    }
+}
+
+#[test]
+fn backups_that_version_5_wrote_are_restored_with_the_same_balances_and_history() {
+    let (mut world, shown) = unpack(5);
+    for operator in ["gail", "hugo"] {
+        fs::remove_dir_all(world.path(operator).join("data")).unwrap();
+        world.run(operator, "tallow restore");
+        start_alone(&mut world, operator);
+        let old = &shown["nodes"][operator]["accounts"]["main"];
+        let balances = &get(&world, operator, "/accounts/main")["balances"];
+        assert_eq!(dollars(balances), dollars(&old["balances"]), "{operator}");
+        let entries = Value::from(history(&world, operator, "main"));
+        assert!(covers(&entries, &old["history"]), "{operator} has {entries}, and had {}", old["history"]);
+    }
+}
+
 fn opens_the_same(version: u8) {
     let (mut world, shown) = unpack(version);
     for operator in shown["nodes"].as_object().unwrap().keys() {
@@ -401,9 +507,8 @@ fn opens_the_same(version: u8) {
 
 #[test]
 fn a_lost_folder_comes_back_from_mirrors_that_a_released_version_wrote() {
-    for (version, operator) in
-        [(1, "alice"), (2, "alice"), (2, "dora"), (3, "alice"), (3, "dora"), (4, "alice"), (4, "dora")]
-    {
+    let later = (2..=5).flat_map(|version| [(version, "alice"), (version, "dora")]);
+    for (version, operator) in [(1, "alice")].into_iter().chain(later) {
         let (mut world, shown) = unpack(version);
         fs::remove_dir_all(world.path(operator).join("data")).unwrap();
         if version < 3 {
@@ -435,6 +540,11 @@ fn after_an_upgrade_from_version_4_old_keys_pay_nothing_twice_and_what_was_pendi
     goes_on(4, [38_921, 159]);
 }
 
+#[test]
+fn after_an_upgrade_from_version_5_old_keys_pay_nothing_twice_and_what_was_pending_ends_once() {
+    goes_on(5, [46_921, 159]);
+}
+
 /// `at_hub` is all the dollars that are deposited there and withdrawn, in the end.
 fn goes_on(version: u8, at_hub: [u64; 2]) {
     let (mut world, shown) = unpack(version);
@@ -455,7 +565,8 @@ fn goes_on(version: u8, at_hub: [u64; 2]) {
             let dora = tallow_server::config::read_key(&world.path("dora/secret.key")).unwrap().public();
             let absent = match version {
                 2 => format!("; 1 of them have yet to call, such as {dora}."),
-                _ => format!("; {} of them have yet to call", 1 + LINE.len()),
+                3 | 4 => format!("; {} of them have yet to call", 1 + LINE.len()),
+                _ => format!("; {} of them have yet to call", 1 + LINE.len() + RESTORED.len()),
             };
             await_output(world, "hub", "tallow status", &absent);
             await_output(world, "hub", "tallow status", "tallow vouch");
