@@ -6,8 +6,7 @@ tools=$PWD/target/ci-tools
 releases=${TALLOW_RELEASES:-${XDG_CACHE_HOME:-$HOME/.cache}/tallow-releases}
 export PATH=$tools/bin:$PATH CARGO_INCREMENTAL=0 TALLOW_BIN=$PWD/target/release/tallow
 export TALLOW_WEED=$PWD/target/conda/bin/weed TALLOW_COMPOSE=$PWD/target/conda/bin/docker-compose
-export TALLOW_OLD=$releases/6e2f396 TALLOW_OLD_BIN=$releases/4724764 TALLOW_PREVIOUS=$releases/0873548
-export TALLOW_RELEASED=$releases/7ee4699c
+export TALLOW_PREVIOUS=$releases/0873548
 if [ -d ../shared/vectors ]; then
   TALLOW_VECTORS=$(realpath ../shared/vectors)
   export TALLOW_VECTORS
@@ -47,7 +46,7 @@ build_old_releases() {
       mv target/$release/target/release/tallow "$releases/$release" &
   done
   wait
-  ls "$TALLOW_OLD" "$TALLOW_OLD_BIN" "$TALLOW_PREVIOUS" "$TALLOW_RELEASED" "$releases/40d0345f"
+  ls "$releases"/{6e2f396,4724764,0873548,7ee4699c,40d0345f}
 }
 
 # With a loopback of its own, so that no other stage takes its ports.

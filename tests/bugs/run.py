@@ -2,8 +2,7 @@
 """Runs the scripts that each show one bug on real processes.
 
 A NAME is a folder (`peers`) or a script (`peers/refund-charged-again`, or just `refund-charged-again`). With none, all run.
-TALLOW_BIN names the program. Some scripts need a release too: TALLOW_OLD is 6e2f396, TALLOW_OLD_BIN 4724764,
-TALLOW_PREVIOUS 0873548, and TALLOW_RELEASED 7ee4699c.
+TALLOW_BIN names the program. Some scripts need a release too, which they find as support/programs.py says.
 Every script must hold, but for those in a folder's open.toml. Some of these are races, so they may hold too.
 Each of them must still set up, and hold with `--control`.
 """

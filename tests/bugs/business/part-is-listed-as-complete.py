@@ -1,21 +1,20 @@
 """A receiver lists a part of a payment as `complete`, so its firm pays out less than the payee was sent.
 
 The hub is down, so the sender can spend only its hold of 1,000 of the 5,000. With --screened the part is held for review,
-with --exact the amount is what must arrive, and with --old-sender the sender runs 0873548 (TALLOW_PREVIOUS).
+with --exact the amount is what must arrive, and with --old-sender the sender runs 0873548.
 """
 
 import csv
 import json
-import os
 import sys
 import tomllib
 import urllib.request
 from decimal import Decimal
-from pathlib import Path
 from typing import Any
 
 from firm import must, run
 from operators import Network, Node, SetupError, link, need
+from programs import THIRD_RELEASE
 
 SCREENED, EXACT, OLD_SENDER = "--screened" in sys.argv, "--exact" in sys.argv, "--old-sender" in sys.argv
 
@@ -33,7 +32,7 @@ def last_event(node: Node, kind: str, payment: str) -> Any:
 
 def case(net: Network) -> tuple[bool, str, str]:
     hub, newest = net.hub("york", "USD:2"), net.binary
-    net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve() if OLD_SENDER else newest
+    net.binary = THIRD_RELEASE if OLD_SENDER else newest
     a = net.node("a", hub, "10000 USD")
     net.binary = newest
     b = net.node("b", hub, "10000 USD")

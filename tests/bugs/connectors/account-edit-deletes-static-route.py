@@ -4,18 +4,14 @@ The operator adds the route g.bank by the API, and accepts broadcasts within g.b
 operator takes `accept_routes` away, to go on with the static route alone. --control runs it on 4724764.
 """
 
-import os
-from pathlib import Path
-
 from operators import SetupError
 from outside import CONTROL, Receiver, pay, run, serve, told
+from programs import SECOND_RELEASE
 
 
 def case(net):
     if CONTROL:
-        if "TALLOW_OLD_BIN" not in os.environ:
-            raise SetupError("TALLOW_OLD_BIN is not set")
-        net.binary = Path(os.environ["TALLOW_OLD_BIN"])
+        net.binary = SECOND_RELEASE
     node, receiver = net.node("a", net.hub("york", "USD:2"), "1000 USD"), Receiver()
     url = serve(net, lambda _, packet: (400, b"") if b"peer.route" in packet else (200, receiver.answer(packet)))
     terms = lambda **more: {"method": "USD@york", "interledger": {"url": url, "token": "outgoing"} | more}

@@ -1,25 +1,22 @@
 """A payment must not leave the mesh at a node of 4724764, which could not pay its connector safely after a lost answer.
 
-a - b - c were made by 4724764 (TALLOW_OLD_BIN), and a and c are upgraded. The relay passes on only c's old announcement, as if
+a - b - c were made by 4724764, and a and c are upgraded. The relay passes on only c's old announcement, as if
 c were still old. It would fulfil a reimbursement in the clear, and once kept 200 of 200 so. With --control it passes on the new one.
 """
 
 import hashlib
-import os
 import time
-from pathlib import Path
 
 from gossip import Table, table_of
 from neighbour import FUND, Bundle, fulfill_frame, lane, on_prepare, take_over
-from operators import Network, SetupError, need
+from operators import Network, need
+from programs import SECOND_RELEASE
 from rawlink import raw
 from wire import CONTROL, Client, Receiver, pay, route, run, told
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    if "TALLOW_OLD_BIN" not in os.environ:
-        raise SetupError("TALLOW_OLD_BIN is not set")
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"])
+    new, net.binary = net.binary, SECOND_RELEASE
     payer, relay, last = net.line(3, hold="100 USD")
     odd, down = take_over(net, relay, last)
     known = table_of(down)

@@ -1,21 +1,20 @@
 """A packet that the last release gave to a connector is never paid, or listed, if the node is upgraded before it is settled.
 
-b runs 0873548 (TALLOW_PREVIOUS). Its connector delivers 50 and answers 202. b is killed and started with the new binary, and
+b runs 0873548. Its connector delivers 50 and answers 202. b is killed and started with the new binary, and
 the connector posts its Fulfill back at once. With --slow b is down for 17 s, so that the packet expires.
 With --control b runs the new binary from the start.
 """
 
-import os
 import sys
 import time
-from pathlib import Path
 
 from operators import Network, need
+from programs import THIRD_RELEASE
 from wire import CONTROL, Client, Receiver, pay, route, run, told
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    new, net.binary = net.binary, Path(os.environ["TALLOW_PREVIOUS"])
+    new, net.binary = net.binary, THIRD_RELEASE
     a, b = net.line(2)
     net.binary = new
     for node in (a, b) if CONTROL else (a,):

@@ -3,17 +3,15 @@
 With --control the credit is of another amount, and the operator gives the withdrawal back too.
 """
 
-import os
-from pathlib import Path
-
 from frame import run
 from operators import Network, Node, need, within
+from programs import THIRD_RELEASE
 from restores import decide, has_hub, reviews_of, upgrade, withdraw_cash
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     hub, newest = net.hub("york", "USD:2"), net.binary
-    net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve()
+    net.binary = THIRD_RELEASE
     a = Node(net, "a", "init", "a", "--hub", hub.invite, "--asset", "USD")
     a.start()
     net.binary = newest

@@ -3,13 +3,12 @@
 With --control the store is up.
 """
 
-import os
 import signal
-from pathlib import Path
 
 from frame import run
 from long_history import move_to_store
 from operators import Network, Node, need, within
+from programs import THIRD_RELEASE
 from releases import on_released
 from restores import decide, reviews_of, upgrade, withdraw_cash
 
@@ -17,7 +16,7 @@ from restores import decide, reviews_of, upgrade, withdraw_cash
 def case(net: Network, control: bool) -> tuple[bool, str]:
     with on_released(net):
         hub = net.hub("york", "USD:2")
-        net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve()
+        net.binary = THIRD_RELEASE
         a = Node(net, "a", "init", "a", "--hub", hub.invite, "--asset", "USD")
         a.start()
     with on_released(net):

@@ -5,17 +5,16 @@ With --old-hub or --old-nodes that side runs 7ee4699c. That repeats no withdrawa
 withdraw nothing and have money to spare. With --control the hub is only restarted.
 """
 
-import os
 import random
 import sys
 import threading
 import time
 from contextlib import suppress
 from decimal import Decimal
-from pathlib import Path
 
 from frame import run
 from operators import Network, Node, need, within
+from programs import FOURTH_RELEASE
 from restores import back_up_once, has_hub, listed, restore_site
 
 IS_HUB_OLD, ARE_NODES_OLD = "--old-hub" in sys.argv, "--old-nodes" in sys.argv
@@ -24,7 +23,7 @@ MONEY = 100_000 if IS_MIXED else 100
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    old = Path(os.environ["TALLOW_RELEASED"]).resolve() if IS_MIXED else net.binary
+    old = FOURTH_RELEASE if IS_MIXED else net.binary
     hubs, nodes_program = (old if is_old else net.binary for is_old in (IS_HUB_OLD, ARE_NODES_OLD))
     net.binary = hubs
     hub = net.hub("york", "USD:2")

@@ -4,13 +4,12 @@ On 0873548 the operator had credited 285, the 300 less the bank's fee. With --pa
 of its own. The node then runs 7ee4699c, and is upgraded. With --control the credit is of exactly 300.
 """
 
-import os
 import sys
 import time
-from pathlib import Path
 
 from frame import run
 from operators import Network, Node, need
+from programs import THIRD_RELEASE
 from releases import on_released
 from restores import upgrade, withdraw_cash
 
@@ -18,7 +17,7 @@ from restores import upgrade, withdraw_cash
 def case(net: Network, control: bool) -> tuple[bool, str]:
     with on_released(net):
         hub = net.hub("york", "USD:2")
-        net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve()
+        net.binary = THIRD_RELEASE
         a = Node(net, "a", "init", "a", "--hub", hub.invite, "--asset", "USD")
         a.start()
         a.open_account("house", "USD")

@@ -3,7 +3,6 @@
 A restore has all that was confirmed, or says why it does not start. With --control all is on this version.
 """
 
-import os
 import shutil
 import signal
 import time
@@ -11,6 +10,7 @@ from pathlib import Path
 
 from journal_rig import Instance, Mirror, Site, endpoints, run
 from operators import Hub, Network, need, within
+from programs import THIRD_RELEASE
 
 # A mirror that is moved is left running with its old copy, stopped, or erased.
 ORDERS = [
@@ -34,7 +34,7 @@ def move(net: Network, site: Site, name: str, fate: str) -> Mirror:
     node, old = site.primary, site.mirrors.pop(0)
     site.mirrors.append(Mirror(net, site.node.folder / name, site.node.key).start())
     node.set("mirrors", endpoints(site.mirrors))
-    if net.binary == Path(os.environ["TALLOW_PREVIOUS"]).resolve():
+    if net.binary == THIRD_RELEASE:
         node.process.send_signal(signal.SIGHUP)
     else:
         node.use_mirrors(site.mirrors)
@@ -87,7 +87,7 @@ def follow(net: Network, hub: Hub, name: str, steps: list[str], new: Path) -> li
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     new = net.binary
-    old = net.binary = new if control else Path(os.environ["TALLOW_PREVIOUS"]).resolve()
+    old = net.binary = new if control else THIRD_RELEASE
     hub, faults = net.hub("york", "USD:2"), []
     for number, steps in enumerate(ORDERS):
         net.binary = old

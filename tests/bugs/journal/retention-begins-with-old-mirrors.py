@@ -1,15 +1,13 @@
-"""`tallow backup retain` is refused while a mirror runs 0873548 (TALLOW_PREVIOUS), which could never be refilled."""
-
-import os
-from pathlib import Path
+"""`tallow backup retain` is refused while a mirror runs 0873548, which could never be refilled."""
 
 from frame import run
 from operators import Network, within
+from programs import THIRD_RELEASE
 
 
 def case(net: Network, _control: bool) -> tuple[bool, str]:
     hub, new = net.hub("york", "USD:2"), net.binary
-    net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve()
+    net.binary = THIRD_RELEASE
     a = net.node("a", hub, "100 USD")
     net.binary = new
     a.restart()

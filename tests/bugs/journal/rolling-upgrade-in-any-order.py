@@ -4,12 +4,12 @@ The processes are upgraded in three orders, and the primary is killed after each
 and logs of both versions. With --control all begin on this version.
 """
 
-import os
 import time
 from pathlib import Path
 
 from journal_rig import Credits, Instance, Process, Site, run
 from operators import Network, need
+from programs import THIRD_RELEASE
 
 ORDERS = [[0, 1, 2, 3, 5, 4], [4, 0, 5, 3, 2, 1], [1, 5, 3, 2, 4, 0]]
 
@@ -62,7 +62,7 @@ def settle_balance(instances: list[Instance]) -> float:
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     new = net.binary
-    old = net.binary = new if control else Path(os.environ["TALLOW_PREVIOUS"]).resolve()
+    old = net.binary = new if control else THIRD_RELEASE
     hub, seen = net.hub("york", "USD:2"), []
     for number, order in enumerate(ORDERS):
         net.binary = old

@@ -5,7 +5,6 @@ fences nothing. The mirrors' own machines are played by 127.0.0.2. With --contro
 With --hubs each is a hub's, which takes deposits while two nodes of 0873548 pay each other through it.
 """
 
-import os
 import signal
 import sys
 import time
@@ -16,6 +15,7 @@ from typing import Any
 from frame import run
 from journal_rig import Credits, Instance, Mirror, Process, Site, endpoints
 from operators import DIRECT, HOST, Hub, Network, Output, link, need, within
+from programs import THIRD_RELEASE
 
 ELSEWHERE = "127.0.0.2"
 # The mirrors, where they are, the spares and the standbys.
@@ -137,7 +137,7 @@ def upgrade_hub(net: Network, site: HubSite, new: Path, lacks_mirror: bool) -> s
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    new, old = net.binary, Path(os.environ["TALLOW_PREVIOUS"]).resolve()
+    new, old = net.binary, THIRD_RELEASE
     net.binary = old
     hub, faults = net.hub("york", "USD:2"), []
     for number, (mirrors, host, spares, standbys) in enumerate(LAYOUTS[:1] if control else LAYOUTS):

@@ -1,6 +1,6 @@
 """The only store of old history is left only for a sound copy, or once every mirror has that history again.
 
-Release 7ee4699c (TALLOW_RELEASED) moves the history, since only that leaves the store with the only copy.
+Release 7ee4699c moves the history, since only that leaves the store with the only copy.
 """
 
 import os

@@ -1,13 +1,11 @@
-"""The command of 0873548 (TALLOW_PREVIOUS) cannot read an unconfirmed quote, or a history that has a payment by one.
+"""The command of 0873548 cannot read an unconfirmed quote, or a history that has a payment by one.
 
 This release's command refuses the `--min` that such a quote asks for. With --control the maker is trusted, and no minimum is given.
 """
 
-import os
-from pathlib import Path
-
 from firm import CONTROL, must, run
 from operators import Network
+from programs import THIRD_RELEASE
 from shillings import corridor
 
 
@@ -22,7 +20,7 @@ def case(net: Network) -> tuple[bool, str, str]:
 
     pay = ("pay", receiver.address, "10", "USD", "--quote", quote["id"])
     runs = {"pay": sender.run(*pay, *(() if CONTROL else ("--min", "1000")))}
-    net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve()
+    net.binary = THIRD_RELEASE
     runs |= {"old quote": sender.run("quote", receiver.address, "10", "USD"), "old payments": sender.run("payments")}
     unseen = sender.run(*pay).code
     failed = {name: it.last_line for name, it in runs.items() if it.code}

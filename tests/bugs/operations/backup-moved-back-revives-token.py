@@ -2,7 +2,7 @@
 backup (a plain copy, made before the token was replaced) is moved back into place.
 
 With --control the backup is copied back instead. With --clock it is copied back too, but the primary's clock was an hour
-fast at its first start after the upgrade. TALLOW_OLD_BIN names the build of 4724764.
+fast at its first start after the upgrade.
 """
 
 import os
@@ -11,17 +11,17 @@ import signal
 import sys
 import time
 import tomllib
-from pathlib import Path
 
 from frame import run
 from operators import HOST, Clock, need
 from pairs import add_third_mirror, call
+from programs import SECOND_RELEASE
 
 NEW = "the-new-token-0123456789"
 
 
 def case(net, control):
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    new, net.binary = net.binary, SECOND_RELEASE
     a = net.node("a", net.hub("york", "USD:2"), "100 USD")
     folder, backup = a.folder / "standby", net.folder / "backup"
     add_third_mirror(a)

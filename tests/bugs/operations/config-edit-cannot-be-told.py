@@ -7,7 +7,6 @@ With --upgrade, under 0873548, the standby's file gets the edit to 900 and misse
 See journal/settings.md. With --control the old file comes with its folder, or the folder sees each edit.
 """
 
-import os
 import re
 import shutil
 import signal
@@ -19,6 +18,7 @@ from pathlib import Path
 
 from operators import Network, Node, need, network
 from pairs import Pair, run, token_hash
+from programs import THIRD_RELEASE
 
 TERMS = "/v1/accounts/shop/terms"
 
@@ -104,7 +104,7 @@ def main(control: bool) -> bool:
     with network() as net:
         program = net.binary
         if "--upgrade" in sys.argv:
-            net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve()
+            net.binary = THIRD_RELEASE
         a = net.node("a", net.hub("york", "USD:2"), "100 USD")
         token = token_hash("the-shops-token-0123456789")
         a.add_settings(f'[node.accounts.shop]\nmethod = "USD@york"\ntoken_sha256 = "{token}"\noverdraft = "5000"')

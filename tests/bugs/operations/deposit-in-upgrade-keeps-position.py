@@ -3,18 +3,17 @@
 With --control the deposit is booked just after the maker has started.
 """
 
-import os
 import signal
 import time
 from decimal import Decimal
-from pathlib import Path
 
 from firm import CONTROL, run
 from operators import need, within
+from programs import FIRST_RELEASE
 
 
 def case(net):
-    newest, net.binary = net.binary, Path(os.environ["TALLOW_OLD"]).resolve()
+    newest, net.binary = net.binary, FIRST_RELEASE
     corridor = net.corridor("200 USD", "20000 KES", '{"KES": "0.01"}')
     maker, hub = corridor.maker, net.hubs[0]
     assert corridor.pay("50", minimum="4900").complete

@@ -1,18 +1,17 @@
 """An account that was closed under 4724764 opens without `--reopen` after the upgrade, with its former owner's invoices.
 
-With --control it is closed after the upgrade. TALLOW_OLD_BIN names the build of 4724764.
+With --control it is closed after the upgrade.
 """
 
-import os
 import signal
-from pathlib import Path
 
 from frame import run
 from operators import Network, carries, need
+from programs import SECOND_RELEASE
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    new, net.binary = net.binary, SECOND_RELEASE
     a, b = net.line(2)
     address = a.open_account("shop", "USD")
     invoice = a.must("invoice", "add", "5", "USD", "--account", "shop", "--json").json()["id"]

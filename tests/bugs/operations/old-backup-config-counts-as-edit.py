@@ -5,20 +5,19 @@ customer's account is closed, and a lowered hold goes back up. The mirrors are s
 backup is taken just after the upgrade.
 """
 
-import os
 import shutil
 import signal
-from pathlib import Path
 
 from operators import network
 from pairs import call, run, set_amount, token_hash
+from programs import FIRST_RELEASE
 
 OLD, NEW = "the-leaked-token-0123456789", "its-replacement-0123456789"
 
 
 def main(control):
     with network() as net:
-        newest, net.binary = net.binary, Path(os.environ["TALLOW_OLD"]).resolve()
+        newest, net.binary = net.binary, FIRST_RELEASE
         hub = net.hub("york", "USD:2")
         a, b = net.node("a", hub, "10000 USD"), net.node("b", hub, "10000 USD")
         account = lambda name, token: (

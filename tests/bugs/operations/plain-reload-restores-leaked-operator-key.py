@@ -5,7 +5,6 @@ confirms it, and it deposits. The standby takes over and rightly keeps it, until
 --control it gets none.
 """
 
-import os
 import shutil
 import signal
 import time
@@ -14,11 +13,12 @@ from pathlib import Path
 
 from operators import SetupError, need, network
 from pairs import Pair, run
+from programs import SECOND_RELEASE
 
 
 def main(control: bool) -> bool:
     with network() as net:
-        program, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+        program, net.binary = net.binary, SECOND_RELEASE
         hub = net.hub("york", "USD:2")
         a = net.node("a", hub, "100 USD")
         pair = Pair(hub)

@@ -1,19 +1,17 @@
 """A config on which 4724764 ran and paid stops the upgraded node.
 
 A peer's address has no port. The link worked, since the peer dials in. With --control it has one.
-TALLOW_OLD_BIN names the build of 4724764.
 """
 
-import os
 import signal
-from pathlib import Path
 
 from frame import run
 from operators import HOST, Network, carries, need, within
+from programs import SECOND_RELEASE
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    new, net.binary = net.binary, SECOND_RELEASE
     hub = net.hub("york", "USD:2")
     a, b = (net.node(name, hub, "100 USD") for name in "ab")
     address = f"{HOST}:{b.port}" if control else HOST

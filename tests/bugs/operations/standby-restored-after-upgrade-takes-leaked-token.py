@@ -1,26 +1,24 @@
 """An admin token that was replaced at both instances under 4724764 works again once the standby is restored from an old backup.
 
 After the upgrade the standby has not served. With --control it has, once. With --folder the backup has its data folder too.
-TALLOW_OLD_BIN names the build of 4724764.
 """
 
-import os
 import shutil
 import signal
 import sys
 import time
 import tomllib
-from pathlib import Path
 
 from frame import run
 from operators import HOST, need
 from pairs import add_third_mirror, call
+from programs import SECOND_RELEASE
 
 NEW = "the-new-token-0123456789"
 
 
 def case(net, control):
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    new, net.binary = net.binary, SECOND_RELEASE
     a = net.node("a", net.hub("york", "USD:2"), "100 USD")
     add_third_mirror(a)
     a.must("init-standby", "--address", f"{HOST}:{a.port + 4}", "--dir", a.folder / "standby")

@@ -2,19 +2,17 @@
 then put back beside its intact folder. After a takeover the replaced token works, and the new one is revoked.
 
 With --control the primary had that token too. With --no-upgrade this release ran from the start.
-TALLOW_OLD_BIN names the build of 4724764.
 """
 
-import os
 import signal
 import sys
 import time
 import tomllib
-from pathlib import Path
 
 from frame import run
 from operators import HOST, need
 from pairs import add_third_mirror, call
+from programs import SECOND_RELEASE
 
 NEW = "the-new-token-0123456789"
 NO_UPGRADE = "--no-upgrade" in sys.argv
@@ -23,7 +21,7 @@ NO_UPGRADE = "--no-upgrade" in sys.argv
 def case(net, control):
     new = net.binary
     if not NO_UPGRADE:
-        net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+        net.binary = SECOND_RELEASE
     a = net.node("a", net.hub("york", "USD:2"), "100 USD")
     add_third_mirror(a)
     a.must("init-standby", "--address", f"{HOST}:{a.port + 4}", "--dir", a.folder / "standby")

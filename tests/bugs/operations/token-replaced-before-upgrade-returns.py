@@ -1,25 +1,24 @@
 """An admin token that was replaced under 4724764 works again after a restore, and revokes the one that replaced it.
 
 The config is backed up, the token is rotated, the node is upgraded, and then restored from that backup on an empty disk.
-With --control the token is rotated after the upgrade. TALLOW_OLD_BIN names the build of 4724764.
+With --control the token is rotated after the upgrade.
 """
 
-import os
 import shutil
 import signal
 import time
 import tomllib
-from pathlib import Path
 
 from frame import run
 from operators import Network, need, within
 from pairs import call
+from programs import SECOND_RELEASE
 
 NEW = "the-new-token-0123456789"
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    new, net.binary = net.binary, SECOND_RELEASE
     a = net.node("a", net.hub("york", "USD:2"), "100 USD")
     backup = a.config.read_text()
     leaked = tomllib.loads(backup)["api"]["admin_token"]

@@ -1,23 +1,22 @@
 """`status` names no problem, and there is no `tallow_hub_up`, for a hub that this version has never reached.
 
-A node with customers' money at its hub, and no lane there, is upgraded from 4724764 (TALLOW_OLD_BIN) while the hub is down.
+A node with customers' money at its hub, and no lane there, is upgraded from 4724764 while the hub is down.
 With --joined there is no upgrade: the node has joined a second hub, which is down. With --control the hub goes down afterwards.
 """
 
-import os
 import sys
 import time
-from pathlib import Path
 
 from operators import network
 from pairs import call, run
+from programs import SECOND_RELEASE
 
 
 def main(control: bool) -> bool:
     with network() as net:
         new, is_joined = net.binary, "--joined" in sys.argv
         if not is_joined:
-            net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+            net.binary = SECOND_RELEASE
         hub = net.hub("york", "USD:2")
         a = net.node("a", hub, "100 USD")
         net.binary = new

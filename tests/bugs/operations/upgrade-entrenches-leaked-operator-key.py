@@ -5,20 +5,19 @@ names the old key, is upgraded and takes over. Even after the primary with the r
 reloaded, the leaked key creates money and the real one is refused. With --control both configs are edited.
 """
 
-import os
 import shutil
 import signal
 import time
 import tomllib
-from pathlib import Path
 
 from operators import SetupError, need, network
 from pairs import Pair, run
+from programs import SECOND_RELEASE
 
 
 def main(control):
     with network() as net:
-        program, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+        program, net.binary = net.binary, SECOND_RELEASE
         hub = net.hub("york", "USD:2")
         a = net.node("a", hub, "100 USD")
         pair = Pair(hub)

@@ -5,20 +5,19 @@ in both, the standby is restarted on the new program, and the primary hands over
 With --control the account is there before the standby is.
 """
 
-import os
 import signal
 import time
-from pathlib import Path
 
 from operators import need, network
 from pairs import Pair, run, token_hash
+from programs import THIRD_RELEASE
 
 LEAKED, NEW = "the-leaked-token-0123456789", "the-new-token-0123456789"
 
 
 def main(control):
     with network() as net:
-        new, net.binary = net.binary, Path(os.environ["TALLOW_PREVIOUS"]).resolve()
+        new, net.binary = net.binary, THIRD_RELEASE
         hub = net.hub("york", "USD:2")
         a = net.node("a", hub, "100 USD")
         shop = f'\n[node.accounts.shop]\nmethod = "USD@york"\ntoken_sha256 = "{token_hash(LEAKED)}"\n'

@@ -1,9 +1,8 @@
 """A standby that had an admin token of its own under 4724764 refuses it after the upgrade, though its folder is intact.
 
-After a takeover no token works. With --control both instances have the same one. TALLOW_OLD_BIN names the build of 4724764.
+After a takeover no token works. With --control both instances have the same one.
 """
 
-import os
 import signal
 import subprocess
 import time
@@ -13,10 +12,11 @@ from pathlib import Path
 from frame import run
 from operators import HOST, Network, need
 from pairs import add_third_mirror, call
+from programs import SECOND_RELEASE
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    new, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    new, net.binary = net.binary, SECOND_RELEASE
     a = net.node("a", net.hub("york", "USD:2"), "100 USD")
     add_third_mirror(a)
     a.must("init-standby", "--address", f"{HOST}:{a.port + 4}", "--dir", a.folder / "standby")

@@ -1,18 +1,17 @@
 """A payment of 50,000 USD over three lanes of 1,000 leaves a part with the payee if its maker pauses.
 
 It is made five times: the maker pauses at the start, early, midway and late, and then not at all.
-With --firm each pays a firm quote. With --old-receiver the receiver runs 0873548 (TALLOW_PREVIOUS).
+With --firm each pays a firm quote. With --old-receiver the receiver runs 0873548.
 """
 
-import os
 import sys
 import time
 from decimal import Decimal
-from pathlib import Path
 from typing import Any
 
 from firm import must, run
 from operators import Feed, Network, Node, link, need, within
+from programs import THIRD_RELEASE
 
 FIRM, OLD_RECEIVER = "--firm" in sys.argv, "--old-receiver" in sys.argv
 AMOUNT, FUNDS, PAYMENTS = "50000", Decimal(60_000), "/v1/accounts/amina/payments"
@@ -38,7 +37,7 @@ def corridor(net: Network) -> tuple[Node, Node, Node]:
     sender.must("account", "fee", "amina", "--fixed", "2 USD", "--share", "0.5%")
     sender.must("budget", "set", "10000", "USD")
     newest = net.binary
-    net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve() if OLD_RECEIVER else newest
+    net.binary = THIRD_RELEASE if OLD_RECEIVER else newest
     receiver = net.node("receiver", nairobi, "2000000 KES")
     net.binary = newest
     link(maker, receiver, "500000 KES@nairobi")

@@ -1,15 +1,14 @@
 """A quote is given for an account that its receiver does not have, and only the payment finds that out.
 
-With --old-receiver the receiver runs 0873548 (TALLOW_PREVIOUS), which answers no check and must get no payee.
+With --old-receiver the receiver runs 0873548, which answers no check and must get no payee.
 With --old-relay only the node between the two ends does.
 """
 
-import os
 import sys
-from pathlib import Path
 
 from firm import must, pay, run
 from operators import Network, Node, link, need, within
+from programs import THIRD_RELEASE
 
 OLD = {"receiver": "--old-receiver" in sys.argv, "relay": "--old-relay" in sys.argv}
 PAYEE = {"name": "Bruno Otieno"}
@@ -18,7 +17,7 @@ PAYEE = {"name": "Bruno Otieno"}
 def line(net: Network) -> list[Node]:
     hub, newest, nodes = net.hub("york", "USD:2"), net.binary, []
     for name in ("sender", "relay", "receiver"):
-        net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve() if OLD.get(name) else newest
+        net.binary = THIRD_RELEASE if OLD.get(name) else newest
         nodes.append(net.node(name, hub, "1000 USD"))
     net.binary = newest
     link(nodes[0], nodes[1], "100 USD")

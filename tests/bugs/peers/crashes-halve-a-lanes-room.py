@@ -1,18 +1,18 @@
 """With four crashes of a relay in 14 s, fewer payments complete than with 4724764, since each crash takes room from its lanes.
 
 All are honest: a pays c through b, which is 100 ms from each. The payments keep over half of the cap of 500 in flight, and one that
-is turned away as busy is offered again for 3 s. The same load and crashes are given to 4724764 (TALLOW_OLD_BIN)
+is turned away as busy is offered again for 3 s. The same load and crashes are given to 4724764
 at the same time, so that a busy machine slows both. Every second crash keeps the relay down for 0.7 s. With --control nothing crashes.
 """
 
-import os
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
 from neighbour import limits, link_over_line
-from operators import Network, SetupError, need, network
+from operators import Network, need, network
+from programs import SECOND_RELEASE
 from wire import CONTROL, run
 
 SECONDS, CRASHES_AT, EACH_SECOND, AMOUNT, TIMEOUT_S = 14, (1, 4, 7, 10), 36, "20", 3
@@ -64,10 +64,8 @@ def completed_by(binary: Path) -> int:
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    if "TALLOW_OLD_BIN" not in os.environ:
-        raise SetupError("TALLOW_OLD_BIN is not set")
     with ProcessPoolExecutor(2, FORK) as pool:
-        before, now = pool.map(completed_by, [Path(os.environ["TALLOW_OLD_BIN"]), net.binary])
+        before, now = pool.map(completed_by, [SECOND_RELEASE, net.binary])
     return now >= before, f"at least the {before} payments of 4724764", f"{now} of {SECONDS * EACH_SECOND}"
 
 

@@ -1,14 +1,12 @@
 """An upgraded node carries nothing for a peer that runs 4724764, and its log says why. With --control the peer runs 0873548."""
 
-import os
-from pathlib import Path
-
 from operators import Network, within
+from programs import SECOND_RELEASE, THIRD_RELEASE
 from wire import CONTROL, run
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    new, net.binary = net.binary, Path(os.environ["TALLOW_PREVIOUS" if CONTROL else "TALLOW_OLD_BIN"])
+    new, net.binary = net.binary, THIRD_RELEASE if CONTROL else SECOND_RELEASE
     upgraded, old = net.line(2, hold="100 USD")
     net.binary = new
     upgraded.restart()

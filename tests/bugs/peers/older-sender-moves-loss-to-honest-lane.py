@@ -3,19 +3,18 @@
 --control has a sender of this release.
 """
 
-import os
 import time
-from pathlib import Path
 from threading import Timer
 
 from frame import run
 from operators import Network, link, need
+from programs import FOURTH_RELEASE
 from surging import SlowDisk, losses
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     hub, own = net.hub("york", "USD:2"), net.binary
-    net.binary = own if control else Path(os.environ["TALLOW_RELEASED"])
+    net.binary = own if control else FOURTH_RELEASE
     a = net.node("a", hub, "10000 USD")
     net.binary = own
     b, c = (net.node(name, hub, "10000 USD") for name in "bc")

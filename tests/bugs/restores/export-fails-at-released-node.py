@@ -1,12 +1,10 @@
 """This release's command exports a period from a node on 7ee4699c. In the control the node runs this release."""
 
-import os
-from pathlib import Path
-
 from frame import run
 from operators import Network
+from programs import FOURTH_RELEASE
 
-RELEASED = Path(os.environ.get("TALLOW_RELEASED", Path.home() / ".cache/tallow-releases/7ee4699c"))
+RELEASED = FOURTH_RELEASE
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:

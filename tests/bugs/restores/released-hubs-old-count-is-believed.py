@@ -4,20 +4,19 @@ lost a payment to a wallet, which is first repeated after the node's finish.
 In the control the hub runs this release.
 """
 
-import os
 import time
-from pathlib import Path
 
 from frame import run
 from operators import Network, carries, link, need, within
 from outside import Wallet, allow_loopback_pointers, connect
+from programs import FOURTH_RELEASE
 from restores import has_hub, restore, save, start_accepting_loss
 from unbacked import PAYMENTS, lost_window
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     newest = net.binary
-    hubs = newest if control else Path(os.environ["TALLOW_RELEASED"]).resolve()
+    hubs = newest if control else FOURTH_RELEASE
 
     def at_hub(step) -> None:
         net.binary = hubs

@@ -3,15 +3,14 @@
 The receiver runs this release throughout. In the control the sender does too.
 """
 
-import os
 import signal
-from pathlib import Path
 
 from frame import run
 from operators import Network, carries, need
+from programs import FOURTH_RELEASE
 from restores import back_up_once, restore_site
 
-RELEASED = Path(os.environ.get("TALLOW_RELEASED", Path.home() / ".cache/tallow-releases/7ee4699c"))
+RELEASED = FOURTH_RELEASE
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:

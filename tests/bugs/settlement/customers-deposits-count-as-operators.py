@@ -1,21 +1,20 @@
 """`ledger balances` shows 10,000 deposited for a member for whom 615,000 was, and the rest under the operator's key.
 
-With --upgrade, 0873548 (TALLOW_PREVIOUS) has booked the deposits.
+With --upgrade, 0873548 has booked the deposits.
 """
 
-import os
 import sys
-from pathlib import Path
 
 from firm import run
 from operators import Network, need
+from programs import THIRD_RELEASE
 
 UPGRADE = "--upgrade" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:
     newest = net.binary
-    net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve() if UPGRADE else newest
+    net.binary = THIRD_RELEASE if UPGRADE else newest
     hub = net.hub("york", "USD:2")
     a = net.node("a", hub, "600000 USD", "4900 USD")
     hub.must("ledger", "deposit", a.invite, "10000", "USD")

@@ -1,16 +1,15 @@
 """A hub's statement leaves out what holds have moved, so it does not add up to the balance.
 
-Payments go on while it is read. With --old-hub the hub runs 0873548 (TALLOW_PREVIOUS), and the lines must still be given.
+Payments go on while it is read. With --old-hub the hub runs 0873548, and the lines must still be given.
 """
 
-import os
 import sys
 from decimal import Decimal
-from pathlib import Path
 from typing import Any
 
 from firm import run
 from operators import Network, link, need
+from programs import THIRD_RELEASE
 
 OLD_HUB = "--old-hub" in sys.argv
 
@@ -22,7 +21,7 @@ def balance(totals: Any) -> Decimal:
 
 def case(net: Network) -> tuple[bool, str, str]:
     newest = net.binary
-    net.binary = Path(os.environ["TALLOW_PREVIOUS"]).resolve() if OLD_HUB else newest
+    net.binary = THIRD_RELEASE if OLD_HUB else newest
     hub = net.hub("york", "USD:2")
     net.binary = newest
     a, b = net.node("a", hub, "10000 USD"), net.node("b", hub, "10000 USD")

@@ -3,16 +3,14 @@
 With --control it took no deposit on the old data.
 """
 
-import os
-from pathlib import Path
-
 from operators import Network, within
+from programs import SECOND_RELEASE
 from restores import has_hub, restore, save, start_accepting_loss
 from wire import CONTROL, run
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    newest, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    newest, net.binary = net.binary, SECOND_RELEASE
     hub = net.hub("york", "USD:2")
     a = net.node("a", hub, "10000 USD")
     save(hub, "old")

@@ -3,13 +3,12 @@
 The peer is back, and the payment has been made since. With --control it restarts before the payment.
 """
 
-import os
 import signal
 import time
-from pathlib import Path
 
 from late_capture import beside_old_peer
 from operators import Network, need, within
+from programs import THIRD_RELEASE
 from wire import CONTROL, pay, run
 
 
@@ -20,7 +19,7 @@ def case(net: Network) -> tuple[bool, str, str]:
         peer.process.send_signal(signal.SIGSTOP)
         pay(node, order, 0)
         time.sleep(8)
-    new, net.binary = net.binary, Path(os.environ["TALLOW_PREVIOUS"])
+    new, net.binary = net.binary, THIRD_RELEASE
     peer.restart()
     net.binary = new
     need("the payment", lambda: pay(node, order, 1)["state"] == "complete", 40)

@@ -4,18 +4,17 @@ The other is held for review, and is released as its memo says, since it is anot
 With --control the repeat comes first, and is returned as its memo says.
 """
 
-import os
 import time
-from pathlib import Path
 
 from frame import run
 from operators import Network, Node, need
+from programs import SECOND_RELEASE
 from restores import has_hub, restore, save, start_accepting_loss
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     hub, new = net.hub("york", "USD:2"), net.binary
-    net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    net.binary = SECOND_RELEASE
     a = Node(net, "a", "init", "a", "--hub", hub.invite, "--asset", "USD")
     a.start()
     net.binary = new

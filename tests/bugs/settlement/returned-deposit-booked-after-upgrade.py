@@ -3,16 +3,15 @@
 With --control the deposit is made after the upgrade.
 """
 
-import os
 import signal
 import time
-from pathlib import Path
 
 from firm import CONTROL, run
+from programs import FIRST_RELEASE
 
 
 def case(net):
-    newest, net.binary = net.binary, Path(os.environ["TALLOW_OLD"]).resolve()
+    newest, net.binary = net.binary, FIRST_RELEASE
     hub = net.hub("york", "USD:2")
     a = net.node("a", hub, "1 USD")
     deposit = ("ledger", "deposit", a.invite, "50", "USD", "--customer", "nobody", "--key", "wire")

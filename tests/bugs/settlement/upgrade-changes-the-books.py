@@ -4,7 +4,6 @@ A sender, a maker and a receiver have capital, fees, swaps, a credit, a payout a
 All are killed and upgraded. With --control they start again on the same release.
 """
 
-import os
 import signal
 import time
 from decimal import Decimal
@@ -14,9 +13,10 @@ from typing import Any
 from firm import must
 from frame import run
 from operators import Corridor, Network, Node, await_departure, need, network, within
+from programs import FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE
 from wire import step
 
-RELEASES = ["TALLOW_OLD", "TALLOW_OLD_BIN", "TALLOW_PREVIOUS"]
+RELEASES = [FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE]
 Figures = dict[tuple[str, str, str], Decimal | None]
 
 
@@ -84,9 +84,9 @@ def trade(net: Network) -> list[Node]:
     return [sender, maker, receiver]
 
 
-def changes(release: str, control: bool) -> list[str]:
+def changes(release: Path, control: bool) -> list[str]:
     with network() as net:
-        new, net.binary = net.binary, Path(os.environ[release]).resolve()
+        new, net.binary = net.binary, release
         nodes = trade(net)
         before = figures(nodes)
         need(
@@ -101,7 +101,7 @@ def changes(release: str, control: bool) -> list[str]:
         within(40, lambda: figures(nodes) == before)
         after = figures(nodes)
         return [
-            f"{release} {it}: {after.get(it)} was {before.get(it)}"
+            f"{release.name} {it}: {after.get(it)} was {before.get(it)}"
             for it in before | after
             if after.get(it) != before.get(it)
         ]

@@ -4,13 +4,13 @@ Both are upgraded in place. With --restore their sites are lost instead, and thi
 up. With --control this release does it all.
 """
 
-import os
 import sys
 from pathlib import Path
 
 from frame import run
 from long_history import PAYMENTS, order
 from operators import Network, Operator, need
+from programs import FOURTH_RELEASE
 from restores import destroy
 from retained import COUNT, move_history
 from staffed import staff
@@ -26,7 +26,7 @@ def restore(owner: Operator, store: Path) -> None:
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     newest = net.binary
-    net.binary = newest if control else Path(os.environ["TALLOW_RELEASED"])
+    net.binary = newest if control else FOURTH_RELEASE
     hub = net.hub("york", "USD:2")
     a = net.node("a", hub, "1000 USD")
     store, to = move_history(a)

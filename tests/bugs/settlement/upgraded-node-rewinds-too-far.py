@@ -3,12 +3,11 @@
 The hub's clock was an hour ahead when it started, and was then set right. With --control it was always right.
 """
 
-import os
 import signal
 import time
-from pathlib import Path
 
 from operators import Clock, Hub, Network, need
+from programs import SECOND_RELEASE
 from restores import has_hub, restore, save, start_accepting_loss
 from wire import CONTROL, run
 
@@ -19,7 +18,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     clock.set_ahead(0 if CONTROL else 3600)
     hub.start()
     clock.set_ahead(0)
-    newest, net.binary = net.binary, Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+    newest, net.binary = net.binary, SECOND_RELEASE
     a = net.node("a", hub, "10000 USD")
     net.binary = newest
     save(hub, "old")

@@ -1,22 +1,19 @@
 """A node with 50 of its own, whose peer is of the last release and reaches the hub only with --control."""
 
-import os
 import signal
 import time
 from collections.abc import Callable
 from decimal import Decimal
-from pathlib import Path
 
 from journal_rig import Proxy
 from operators import HOST, Network, Node, SetupError, link, need
+from programs import THIRD_RELEASE
 from wire import CONTROL, pay
 
 
 def beside_old_peer(net: Network) -> tuple[Node, Node, Proxy]:
     """The node, its peer, and the peer's line to the hub."""
-    if "TALLOW_PREVIOUS" not in os.environ:
-        raise SetupError("TALLOW_PREVIOUS is not set")
-    new, net.binary = net.binary, Path(os.environ["TALLOW_PREVIOUS"])
+    new, net.binary = net.binary, THIRD_RELEASE
     hub = net.hub("york", "USD:2")
     peer, line = net.node("peer", hub, "1000 USD"), Proxy(net, hub.port)
     peer.stop(signal.SIGTERM)

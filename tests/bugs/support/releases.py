@@ -1,14 +1,13 @@
 """Starts processes on the released program, and upgrades them as docs/guides/upgrading.md says."""
 
-import os
 import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
 from operators import Network, Node, Operator, need
+from programs import FOURTH_RELEASE
 
-RELEASED = Path(os.environ.get("TALLOW_RELEASED", Path.home() / ".cache/tallow-releases/7ee4699c")).resolve()
+RELEASED = FOURTH_RELEASE
 PAYMENTS = "/v1/accounts/main/payments"
 
 

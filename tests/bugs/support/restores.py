@@ -1,6 +1,5 @@
 """Puts a hub and its mirrors back to a snapshot, as its operator would."""
 
-import os
 import re
 import shutil
 import signal
@@ -12,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from operators import Hub, Node, Operator, need, within
+from programs import FOURTH_RELEASE, SECOND_RELEASE
 
 
 def copies(hub: Hub) -> list[Path]:
@@ -70,7 +70,7 @@ def node_of_last_release(hub: Hub, name: str, money: str, control: bool) -> Node
     """Its next start is its upgrade. The control runs this release from the start."""
     net, newest = hub.net, hub.net.binary
     if not control:
-        net.binary = Path(os.environ["TALLOW_OLD_BIN"]).resolve()
+        net.binary = SECOND_RELEASE
     node = net.node(name, hub, money)
     net.binary = newest
     return node
@@ -79,7 +79,7 @@ def node_of_last_release(hub: Hub, name: str, money: str, control: bool) -> Node
 def node_that_repeats_no_withdrawal(hub: Hub, name: str, money: str) -> Node:
     """It runs 7ee4699c until its next start. What it withdraws until then is a surplus if the hub loses it."""
     net, newest = hub.net, hub.net.binary
-    net.binary = Path(os.environ["TALLOW_RELEASED"]).resolve()
+    net.binary = FOURTH_RELEASE
     node = net.node(name, hub, money)
     net.binary = newest
     return node
