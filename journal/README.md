@@ -9,6 +9,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Forwards are not journalled](forwards-are-not-journalled.md) | Finishing packets after a crash by sending them again, and what that costs |
 | [Flights](flights.md) | Journalling each forward and asking by id, which replaced sending again and blame |
 | [The witness](witness.md) | Following a flight across restarts, from the frames alone |
+| [Timing](timing.md) | How a drill finds where the time goes, and what that costs |
 | [Voters](voters.md) | One quorum rule, and three machines |
 | [Settings](settings.md) | One home for each setting and token |
 | [Approvals](approvals.md) | Where the rule for two people lives, and the ways round it |

@@ -2,12 +2,13 @@
 
 use data_encoding::BASE64;
 use tallow_lab::report::Report;
+use tallow_lab::timing::Step;
 use tallow_server::{asset, web};
 use tallow_wire::sha256;
 
 pub fn report_page(report: &Report, title: &str) -> String {
     // An inline module cannot import, so its parts are joined, and share one scope.
-    let modules = [web::DOM, web::FORMAT, web::PLOT, asset!("report.js")];
+    let modules = [web::DOM, web::FORMAT, web::PLOT, asset!("timing.js"), asset!("report.js")];
     let lines = modules.iter().flat_map(|module| module.text.lines());
     let module = lines.filter(|line| !line.starts_with("import ")).collect::<Vec<_>>().join("\n");
     let (uplot, style) = (web::UPLOT.text, [web::UPLOT_STYLE.text, web::STYLE.text].concat());
@@ -19,8 +20,12 @@ pub fn report_page(report: &Report, title: &str) -> String {
         hash(&module),
         hash(&style)
     );
+    let timing = (report.timing.as_ref())
+        .map(|timing| serde_json::json!({ "tables": timing.tables(), "labels": Step::ALL.map(Step::label) }));
     // Without a `<`, no text can end the element that holds it.
-    let data = serde_json::json!({ "title": title, "report": report }).to_string().replace('<', "\\u003c");
+    let data = serde_json::json!({ "title": title, "report": report, "timing": timing })
+        .to_string()
+        .replace('<', "\\u003c");
     format!(
         r#"<!doctype html>
 <html lang="en">

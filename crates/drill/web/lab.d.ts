@@ -28,7 +28,16 @@ declare namespace Lab {
     audit: { violations: string[]; worst_loss_over_bound: number | null };
     hostile: { node: number; tried: Record<string, number>; gained_usd: number; bound_usd: number }[];
     missed: string[];
+    timing?: Timing;
   }
+
+  interface Timing {
+    phases: { typical_ms: number; slowest_ms: number }[];
+    timeline: { s: number; mean_ms: number[] }[];
+  }
+
+  /** The labels are those of the phases. */
+  type TimingText = { labels: string[]; tables: { heads: string[]; rows: string[][] }[] };
 
   type Second = {
     s: number;

@@ -3,11 +3,12 @@
 import { badge, bar, byId, card, el, show, table, tile } from "./dom.js";
 import { figure, percent, REJECTS, sum } from "./format.js";
 import { plot } from "./plot.js";
+import { drawTiming } from "./timing.js";
 
 const CODE_COLOURS = ["bad", "warn", "violet", "blue", "teal", "pink"];
 
-/** @type {{ title: string, report: Lab.Report }} */
-const { title, report } = JSON.parse(byId("data").textContent);
+/** @type {{ title: string, report: Lab.Report, timing: Lab.TimingText | null }} */
+const { title, report, timing } = JSON.parse(byId("data").textContent);
 const { audit, timeline, latency_ms: latency, payments } = report;
 const codes = Object.entries(report.rejected).toSorted(([, one], [, other]) => other - one);
 
@@ -115,8 +116,9 @@ if (codes.length > 0) {
     })),
   );
 }
+if (report.timing && timing) drawTiming(byId("report"), report.timing, timing);
 const lower = [
-  numberCard("Figures", numbers({ ...report, audit: [], rejected: [] })),
+  numberCard("Figures", numbers({ ...report, audit: [], rejected: [], timing: [] })),
   numberCard("Audit", numbers(audit, "audit.")),
 ];
 byId("report").append(rejectCard(), hostileCard() || "", el("div.columns.even", lower));

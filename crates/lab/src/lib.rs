@@ -11,6 +11,7 @@ pub mod report;
 pub mod scenario;
 pub mod shortage;
 pub mod sim;
+pub mod timing;
 pub mod traffic;
 pub mod treasury;
 pub mod witness;

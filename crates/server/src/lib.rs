@@ -25,7 +25,7 @@ pub(crate) use handle::{Handle, Labelled, Unavailable};
 pub use hub_client::{HubClient, HubError};
 pub use logs::{end_logs, queued_stderr, start_logs};
 pub use runtime::{
-    Direct, Harness, Permit, defer_reloads, raise_open_file_limit, run_hub, run_mirror, run_node,
+    Direct, Harness, Permit, cpu_columns, defer_reloads, raise_open_file_limit, run_hub, run_mirror, run_node,
 };
 pub(crate) use runtime::{NodeAccess, NodeHandle, Round, Signs};
 pub use tallow_journal::{is_fenced, is_twin};

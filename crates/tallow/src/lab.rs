@@ -114,6 +114,9 @@ pub struct Drill {
     /// Leave a machine that the scenario loses running, to be destroyed from outside. Otherwise it freezes itself
     #[arg(long, requires = "hosts")]
     real_losses: bool,
+    /// Follow a sample of the payments, and show where the time goes. With --hosts, `tallow merge` shows it
+    #[arg(long)]
+    timing: bool,
     #[command(flatten)]
     edits: Edits,
     #[command(flatten)]
@@ -239,7 +242,8 @@ impl Drill {
             self.edits.and(traffic.filter_map(|(key, value)| Some(format!("traffic.{key}={:?}", value?))));
         let text = scenario::edit(&read_scenario(&self.scenario)?, &edits)?;
         let start_at = self.start_at.map(|seconds| WallTime(0) + Duration::from_secs(seconds.into()));
-        let site = Site { start_at, real_losses: self.real_losses, ..self.machines.site() };
+        let site =
+            Site { start_at, real_losses: self.real_losses, is_timed: self.timing, ..self.machines.site() };
         let is_alone = site.machines() == 1;
         ensure!(
             is_alone || (self.record.is_some() && self.dir.is_some()),
@@ -304,6 +308,7 @@ impl ReportFiles {
 /// Writes and prints a report, and fails if the audit did.
 fn publish(report: &Report, title: &str, files: &ReportFiles) -> anyhow::Result<()> {
     files.write(report, title)?;
+    report.timing.iter().try_for_each(print)?;
     print(report)?;
     verdict(report)
 }

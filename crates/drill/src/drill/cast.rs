@@ -13,12 +13,14 @@ use std::{fs, io, thread};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tallow_engine::Engine;
 use tallow_journal::{FileId, Write};
 use tallow_lab::hostile::{self, Brief};
 use tallow_lab::layer::Layered;
-use tallow_lab::plan::{Condition, Episode, Instance, Plan, Process};
+use tallow_lab::plan::{Condition, Episode, Instance, Process};
 use tallow_lab::scenario::Disk;
 use tallow_lab::shortage::{self, Split, Terms};
+use tallow_lab::timing::{Follower, Note, Sampling};
 use tallow_lab::witness::Witness;
 use tallow_net::{Sockets, Transport};
 use tallow_server::config::{Config, NodeConfig, read_key};
@@ -45,6 +47,7 @@ pub struct Script {
     brief: Brief,
     shortage: Option<Terms>,
     traffic_ends: Duration,
+    sampling: Option<Sampling>,
 }
 
 pub fn arguments(_: Process, folder: &ProcessFolder) -> Vec<OsString> {
@@ -62,6 +65,21 @@ pub fn witness_file(folder: &ProcessFolder) -> PathBuf {
 
 pub fn meter_file(folder: &ProcessFolder) -> PathBuf {
     folder.0.join("meter")
+}
+
+fn timing_file(folder: &ProcessFolder) -> PathBuf {
+    folder.0.join("timing")
+}
+
+/// What each of this machine's instances of a node has noted of the followed payments.
+pub fn timing_notes(mesh: &Mesh) -> Vec<(usize, Vec<Note>)> {
+    let of = |instance: Instance| match instance.process {
+        Process::Node(node) => {
+            Some((node, Note::read_all(&fs::read(timing_file(&mesh.folder.of(instance))).ok()?)))
+        }
+        _ => None,
+    };
+    mesh.instances().filter_map(of).collect()
 }
 
 /// Only a node that was short has one.
@@ -84,7 +102,7 @@ pub fn starts(mesh: &Mesh) -> Vec<(WallTime, Instance)> {
 }
 
 impl Script {
-    pub fn new(plan: &Plan, instance: Instance) -> Self {
+    pub fn new(Mesh { plan, sampling, .. }: &Mesh, instance: Instance) -> Self {
         let process = instance.process;
         let (others, brief): (Vec<_>, _) = match process {
             Process::Mirror(_) => Default::default(),
@@ -108,6 +126,7 @@ impl Script {
             brief,
             shortage,
             traffic_ends: plan.end(),
+            sampling: *sampling,
         }
     }
 
@@ -120,7 +139,7 @@ impl Script {
 pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
     let (notes, folder) = (Notes::in_run(&folder.join("..")), ProcessFolder(folder.into()));
     let script = fs::read(script_file(&folder)).context("this is not the folder of a drilled process")?;
-    let Script { process, episodes, delays, brief, shortage, traffic_ends } = decode(&script)?;
+    let Script { process, episodes, delays, brief, shortage, traffic_ends, sampling } = decode(&script)?;
     let cues = Arc::new(Cues::new(episodes, notes));
     let (config, harness) =
         (folder.config(), Drilled { cues: cues.clone(), delays, starts: starts_file(&folder) });
@@ -131,7 +150,7 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
     match process {
         Process::Mirror(_) => run_mirror(&config, &harness),
         Process::Hub(_) => run_hub(&config, &harness),
-        Process::Node(_) => run_node(&config, &harness, |node| {
+        Process::Node(index) => run_node(&config, &harness, |node| {
             let (process, settings) = (NodeConfig::read(&config)?.process, own_folder.planned_settings()?);
             let stage = Rc::new(ShortStage { cues: cues.clone(), file: split_file(&folder) });
             let node = shortage::wrap(Box::new(node), shortage.as_ref(), &settings, stage);
@@ -144,6 +163,12 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
                 node,
                 &hostile::Part { key: &key, settings: &settings, brief: &brief, cue, notes },
             );
+            let node: Box<dyn Engine> = match sampling {
+                Some(it) => {
+                    Box::new(Layered::new(Follower::new(index, it, &timing_file(&own_folder))?, node))
+                }
+                None => node,
+            };
             let witness = witness.kept_in(&witness_file(&folder), move || has_standby || may_be_killed());
             Ok(Layered::new(Metered::new(witness, &meter_file(&folder))?, node))
         }),

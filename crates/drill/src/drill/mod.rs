@@ -20,6 +20,7 @@ mod progress;
 mod record;
 mod remittances;
 mod treasurer;
+mod usage;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -155,6 +156,7 @@ impl Drill {
         self.record.violations.extend(faults.violations());
         mesh.children()
             .kill(&Vec::from_iter(mesh.instances().filter(|it| matches!(it.process, Process::Node(_)))));
+        self.record.seen.notes = cast::timing_notes(&mesh);
         if rejoined.is_none() {
             closing::hear_witnesses(&mesh, &mut self.record.evidence)?;
             let measured = self.record.run.start + WARM_UP..self.record.run.start + mesh.plan.end();
@@ -197,7 +199,7 @@ impl Drill {
         self.say(&format!("starting {} processes", mesh.instances().count()));
         mesh.configure()?;
         for instance in mesh.instances() {
-            Script::new(&mesh.plan, instance).write(&mesh.folder.of(instance))?;
+            Script::new(mesh, instance).write(&mesh.folder.of(instance))?;
         }
         self.treasurers = mesh.hubs().map(|hub| Treasurer::spawn(mesh, hub)).collect::<Result<_, _>>()?;
         mesh.launch(until(|| mesh.clock.is_set() || self.treasurers.iter().all(Treasurer::has_opened))).await
@@ -220,12 +222,15 @@ impl Drill {
             tokio::spawn(closing::keep_paying_out(mesh.clone(), node));
         }
         churn::begin(&mesh);
+        let usage = tokio::spawn(usage::watch(mesh.clone()));
         self.measure(rejoined.is_some()).await;
+        self.record.seen.usage = usage.await??;
         self.say("waiting for the last answers");
         for thread in threads {
             let progress = thread.await??;
             self.record.tally.merge(&progress.tally);
             self.record.evidence.merge(progress.evidence);
+            self.record.seen.waits.merge(progress.waits);
         }
 
         let healed = mesh.plan.schedule.changes().last().map_or(Duration::ZERO, |&(at, _)| at);

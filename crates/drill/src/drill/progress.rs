@@ -9,6 +9,7 @@ use tallow_engine::PaymentState;
 use tallow_lab::audit::Evidence;
 use tallow_lab::plan::Process;
 use tallow_lab::report::{Answer, Tally, cause_of};
+use tallow_lab::timing::Waits;
 use tallow_lab::traffic::Payment;
 
 use crate::mesh::Mesh;
@@ -17,6 +18,7 @@ use crate::mesh::Mesh;
 pub struct Progress {
     pub tally: Tally,
     pub evidence: Evidence,
+    pub waits: Waits,
     /// All that was due by this time has been opened.
     pub drawn: Duration,
     /// The answers to all that was due by this time went with the machine's disk, and must be asked for again.
@@ -53,6 +55,7 @@ impl Progress {
     pub fn answered(&mut self, mesh: &Mesh, payment: Payment, told: &tallow_engine::Payment) {
         let at = mesh.clock.now();
         self.evidence.add_payment(&mesh.plan, &mesh.market, &payment, at, told);
+        self.waits.told(&mesh.plan, payment, at, told);
         let failure = told.failure.as_ref().filter(|_| told.state != PaymentState::Complete);
         let code = failure.map(|failure| failure.code.clone()).unwrap_or_default();
 
@@ -73,7 +76,9 @@ impl Progress {
     }
 
     /// The node did not take the payment on.
-    pub fn refused(&mut self, at: Duration, payment: Payment, code: String, cause: String) {
+    pub fn refused(&mut self, mesh: &Mesh, payment: Payment, code: String, cause: String) {
+        let at = mesh.clock.now();
+        self.waits.untold(&mesh.plan, payment, at, &cause);
         self.end(payment, Ending { at, code: Some(code), cause, ..Ending::default() });
     }
 
@@ -81,6 +86,7 @@ impl Progress {
     pub fn give_up(&mut self, mesh: &Mesh) {
         for payment in std::mem::take(&mut self.open).into_values() {
             self.evidence.add_doubt(&mesh.plan, &payment);
+            self.waits.untold(&mesh.plan, payment, mesh.clock.now(), "it never had an answer");
             self.uncounted.push_back((payment, Ending { at: mesh.clock.now(), ..Ending::default() }));
         }
     }

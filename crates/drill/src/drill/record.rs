@@ -14,11 +14,12 @@ use tallow_lab::plan::{Instance, Plan, Process};
 use tallow_lab::report::{
     Cpu, Gauges, Histogram, LostMachine, Memory, Report, Tally, judge_takeovers, list_takeovers,
 };
+use tallow_lab::timing::{Seen, Stolen, Timing};
 use tallow_wire::{WallTime, decode, encode};
 
 use crate::mesh::LastWords;
 
-const HEADER: &[u8] = b"tallow drill record 6\n";
+const HEADER: &[u8] = b"tallow drill record 7\n";
 const COMPRESSION: u8 = 6;
 const LARGEST: usize = 1 << 30;
 
@@ -44,6 +45,7 @@ pub struct Record {
     pub node_rss_kib: Histogram,
     pub node_own_kib: Histogram,
     pub gauges: [Gauges; 2],
+    pub seen: Seen,
 }
 
 /// The same in every record of one run.
@@ -114,7 +116,9 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
             |process| !matches!(process, Process::Mirror(_)) && plan.host_of_clients(process) == machine;
         absent.retain(|&other| other != machine || plan.processes().any(had_clients));
     }
+    let mut seen = Vec::new();
     for record in records {
+        seen.push((record.machine, record.seen));
         all.tally.merge(&record.tally);
         all.evidence.merge(record.evidence);
         all.violations.extend(record.violations);
@@ -132,6 +136,8 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
         cores: Some(all.cores),
         start_up_s: start_up.map(|time| time.as_secs_f64()),
         cpu_us_per_hop: cpu_time.zip(hops).map(|(time, hops)| time.as_secs_f64() * 1e6 / hops as f64),
+        stolen_share: Stolen::of(&seen),
+        timing: Timing::of(plan, &seen),
         node_rss_mib: memory(&all.node_rss_kib),
         node_own_mib: memory(&all.node_own_kib),
         ..all.tally.report(plan.scenario.traffic.seconds)

@@ -60,6 +60,10 @@ impl Children {
         self.0.get(&process.into()).map(Child::id)
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = (Instance, u32)> {
+        self.0.iter().map(|(&process, child)| (process, child.id()))
+    }
+
     pub fn signal(&self, process: impl Into<Instance>, signal: Signal) {
         if let Some(child) = self.0.get(&process.into()) {
             // It can only fail for a child that has just exited.

@@ -31,6 +31,8 @@ pub struct Site {
     pub start_at: Option<WallTime>,
     /// A host that the scenario loses is left running, for somebody else to destroy.
     pub real_losses: bool,
+    /// Some payments are followed, to show where the time goes.
+    pub is_timed: bool,
 }
 
 impl Site {

@@ -25,6 +25,7 @@ use tallow_engine::{AccountView, BalanceView};
 use tallow_lab::audit::Payouts;
 use tallow_lab::market::Market;
 use tallow_lab::plan::{Instance, Plan, Process, customer};
+use tallow_lab::timing::Sampling;
 use tallow_ledger::Order;
 use tallow_money::Total;
 use tallow_server::HubClient;
@@ -44,6 +45,8 @@ pub struct Mesh {
     pub plan: Plan,
     pub market: Market,
     pub machine: usize,
+    /// Set in a timed drill.
+    pub sampling: Option<Sampling>,
     pub clock: RunClock,
     pub roll: Roll,
     children: Mutex<Children>,
@@ -78,6 +81,7 @@ impl Mesh {
         Ok(Self {
             market: Market::new(&plan),
             machine: site.index,
+            sampling: site.is_timed.then(|| Sampling::of(&plan)),
             roll,
             children: Mutex::default(),
             payouts: Mutex::default(),

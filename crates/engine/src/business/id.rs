@@ -14,6 +14,12 @@ pub struct Id {
     pub(crate) bytes: [u8; 16],
 }
 
+impl Id {
+    pub fn as_bytes(&self) -> &[u8; 16] {
+        &self.bytes
+    }
+}
+
 impl fmt::Display for Id {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(HEXLOWER.encode_mut_str(&self.bytes, &mut [0; 32]))

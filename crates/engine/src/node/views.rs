@@ -112,6 +112,7 @@ impl Node {
                 payments_bad: self.payments.bad,
                 busy: self.gate.busy.iter().map(|(cause, count)| (cause.to_string(), *count)).collect(),
                 payment_times: self.payments.times.clone(),
+                phase_times: self.payments.phases.timings.clone().into(),
                 ..self.switch.traffic().clone()
             },
             hub_accounts: self.funding.view(&self.books, &self.accounts),

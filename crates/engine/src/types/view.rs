@@ -188,6 +188,9 @@ pub struct Traffic {
     /// From each payment's order to its end. Only the metrics show it.
     #[serde(skip)]
     pub payment_times: Timings,
+    /// The same for each [`crate::PaymentPhase`], in their order.
+    #[serde(skip)]
+    pub phase_times: Vec<Timings>,
 }
 
 /// Counts by ILP code. Other nodes choose the codes, so those beyond the first 64 count as `other`.

@@ -18,6 +18,7 @@ pub use tally::{Answer, Tally};
 pub use tenths::{Gauges, Tenth, Tenths};
 
 use crate::scenario::{Act, Bounds};
+use crate::timing::{Stolen, Timing};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -67,6 +68,10 @@ pub struct Report {
     pub node_own_mib: Memory,
     #[serde(default)]
     pub tenths: Tenths,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stolen_share: Option<Stolen>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<Timing>,
     pub timeline: Vec<Second>,
     pub audit: Audit,
     pub hostile: Vec<Hostile>,
@@ -319,6 +324,7 @@ impl fmt::Display for Report {
             let [all, mesh, load, witness] = [all, mesh, load, witness].map(|us| figure(us, 0));
             writeln!(f, "          {all} µs a payment: mesh {mesh}, load {load}, witness {witness}")?;
         }
+        self.stolen_share.iter().try_for_each(|stolen| writeln!(f, "stolen    {stolen}"))?;
         if !self.hostile.is_empty() {
             let tries: u64 = self.hostile.iter().flat_map(|peer| peer.tried.values()).sum();
             let gained: f64 = self.hostile.iter().map(|peer| peer.gained_usd).sum();

@@ -18,7 +18,7 @@ use serde::Serialize;
 use tallow_engine::business::{self, BalanceSheet};
 use tallow_engine::prices::PricesView;
 use tallow_engine::treasury::TreasuryView;
-use tallow_engine::{LaneView, PeerView, Request, Status};
+use tallow_engine::{LaneView, PaymentPhase, PeerView, Request, Status};
 use tallow_journal::JournalStatus;
 use tallow_money::{Name, Total};
 use tallow_wire::Timings;
@@ -199,6 +199,12 @@ fn traffic(out: &mut Out, status: &Status) -> fmt::Result {
         traffic.payments_bad as f64,
     )?;
     out.histograms("payment_seconds", "From a payment's order to its end", [([], &traffic.payment_times)])?;
+    let phases = PaymentPhase::ALL.map(|phase| [("phase", phase.name().to_owned())]);
+    out.histograms(
+        "payment_phase_seconds",
+        "The time of each payment that spent any in the phase",
+        phases.into_iter().zip(&traffic.phase_times),
+    )?;
     let busy = traffic.busy.iter().map(|(cause, count)| ([("cause", cause.clone())], *count as f64));
     out.each(Counter, "busy", "Requests that were refused as busy", busy)?;
 

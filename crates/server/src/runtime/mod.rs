@@ -33,6 +33,7 @@ use crate::memory;
 use crate::signed::{Order, Orders};
 use crate::storage::{DataFolder, Device, Files, HistoryIndex};
 use changes::Changes;
+pub use cpus::cpu_columns;
 pub use dispatcher::{NodeAccess, NodeHandle, Round, Signs};
 use driver::Driver;
 pub use driver::raise_open_file_limit;

@@ -39,13 +39,13 @@ const FAULTS: &str = "event = [
   { at_s = 7, for_s = 1, kind = 'kill', disk = 'corrupt' },
 ]";
 
-fn folder_with(scenario: &str) -> TempDir {
+pub fn folder_with(scenario: &str) -> TempDir {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("scenario.toml"), scenario).unwrap();
     folder
 }
 
-fn report(dir: &Path) -> Report {
+pub fn report(dir: &Path) -> Report {
     serde_json::from_slice(&fs::read(dir.join("report.json")).unwrap()).unwrap()
 }
 
@@ -91,14 +91,14 @@ fn a_scenario_with_an_unknown_key_is_refused_before_anything_starts() {
 }
 
 /// Machines on loopback. Each one's ports lie in a block that is claimed as a launcher claims its own.
-fn hosts(count: usize) -> (String, Vec<TcpListener>) {
+pub fn hosts(count: usize) -> (String, Vec<TcpListener>) {
     let claims =
         (12_000..32_000).step_by(64).rev().filter_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
     let claims: Vec<_> = claims.take(count).collect();
     (Vec::from_iter(claims.iter().map(|claim| claim.local_addr().unwrap().to_string())).join(","), claims)
 }
 
-fn start_machine(dir: &Path, hosts: &str, index: usize, options: &str) -> Launcher {
+pub fn start_machine(dir: &Path, hosts: &str, index: usize, options: &str) -> Launcher {
     let own = format!("--index {index} --dir run{index} --record {index}.record");
     Launcher::start(dir, &format!("drill scenario.toml --hosts {hosts} {own}{options}"))
 }

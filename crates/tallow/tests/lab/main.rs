@@ -1,6 +1,7 @@
 //! Whole networks of real processes, started as a user starts them.
 
 mod drills;
+mod timing;
 mod up;
 
 use std::fs;

@@ -195,6 +195,7 @@ impl Payments {
         bottleneck: Bottleneck,
     ) {
         let (now, account) = (cx.now.time, sending.progress.payment.order.account);
+        sending.stopwatch.begin(now, bottleneck.phase());
         self.leave_window(now, &mut sending);
         if sending.place.is_none_or(|(waits_for, _)| waits_for != bottleneck) {
             self.leave_line(&mut sending);

@@ -494,6 +494,7 @@ impl Payments {
         (payment.state, payment.in_doubt) = (state, Total::ZERO);
         let took = cx.now.wall.since(payment.at);
         self.times.add(took);
+        self.phases.add(cx.now.time, key, payment.id, sending.stopwatch);
         self.bad += u64::from(state != PaymentState::Complete || took > PROMPT);
         if state == PaymentState::Complete {
             payment.failure = None;
@@ -624,7 +625,7 @@ impl Order {
             .is_some_and(|to| (to.node, to.account, to.method) == (home, self.account, self.from))
     }
 
-    pub(crate) fn entry_key(&self) -> EntryKey {
+    pub fn entry_key(&self) -> EntryKey {
         entry_key(KIND, self.account, &self.key)
     }
 

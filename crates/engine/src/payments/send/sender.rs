@@ -22,6 +22,7 @@ use crate::payments::receive::dust::TOO_MUCH_DUST;
 use crate::prices;
 use crate::routes::{Outcome, Path, Refusal, Trip};
 use crate::types::history::PaymentState;
+use crate::types::phases::PaymentPhase;
 
 /// More fetches than these in a row mean that the payment is wandering from maker to maker.
 const FREE_FETCHES: u32 = 3;
@@ -98,6 +99,7 @@ impl Payments {
             };
             let flight = sending.flights().iter().find(|flight| flight.number == number);
             sending.answered_in = flight.map(|flight| cx.now.time.since(flight.since));
+            sending.stopwatch.note_answer(sending.answered_in.unwrap_or_default());
             self.absorb(cx, host, &mut sending, number, outcome);
             sending.answered_in = None;
             if !sending.progress.attempts.is_empty() {
@@ -166,6 +168,7 @@ impl Payments {
         key: EntryKey,
         mut sending: Box<Sending>,
     ) {
+        sending.stopwatch.begin(cx.now.time, PaymentPhase::Pause);
         let pause = sending.pause(cx.now.time, &key);
         // Its trouble may be its own, and must not keep others out for as long as it lasts.
         if pause >= LASTING && !sending.met_busy {
@@ -202,6 +205,7 @@ impl Payments {
             (&host.parts.routes, sending.flights().iter().filter_map(|it| it.plan.as_ref()));
         let longest = plans.map(|plan| routes.patience(&plan.path)).max();
         sending.patience = longest.unwrap_or_else(|| routes.patience(&Path::default()));
+        sending.stopwatch.begin(cx.now.time, PaymentPhase::EarlierTries);
         let overdue_at = cx.now.time + sending.patience;
         self.park(key, sending, Some(overdue_at));
     }
@@ -221,6 +225,7 @@ impl Payments {
         mut sending: Box<Sending>,
     ) {
         let now = cx.now.time;
+        sending.stopwatch.begin(now, PaymentPhase::Held);
         if self.charge_told(cx, host, &mut sending) | self.charge_late(cx, host, &mut sending) {
             sending.record(cx);
         }
@@ -274,6 +279,7 @@ impl Payments {
             return self.end(cx, host, key, sending, state);
         }
         if sending.state_by_receiver(now).is_some() {
+            sending.stopwatch.begin(now, PaymentPhase::EarlierTries);
             return self.await_overdue(cx, host, key, sending);
         }
         // A closing for this node's own receiver is answered at once, and leaves nothing in flight.
@@ -318,7 +324,10 @@ impl Payments {
                 }
                 match sending.phase {
                     // The probe has a timer of its own.
-                    Phase::Probing(_) => self.park(key, sending, None),
+                    Phase::Probing(_) => {
+                        sending.stopwatch.begin(now, PaymentPhase::Probe);
+                        self.park(key, sending, None)
+                    }
                     _ => self.await_answer(cx, host, key, sending),
                 }
             }
@@ -340,6 +349,7 @@ impl Payments {
                 sending.fetches += 1;
                 sending.setbacks += u32::from(sending.fetches > FREE_FETCHES);
                 sending.phase = Phase::Unpriced(maker, path);
+                sending.stopwatch.begin(now, PaymentPhase::Price);
                 self.unpriced.entry(maker).or_default().push(key);
                 return self.park(key, sending, None);
             }

@@ -28,6 +28,7 @@ use crate::routes::{Outcome, Path, Refusal, Want};
 use crate::store::Record;
 use crate::switch::{MAX_LAG, Unsettled, lesson};
 use crate::types::history::{Failure, Payment, PaymentState};
+use crate::types::phases::{PaymentPhase, Stopwatch};
 use crate::types::request::{Minimum, Mode, Ticket};
 
 const MAX_MESSAGE: usize = 200;
@@ -65,6 +66,7 @@ pub(in crate::payments) struct Sending {
     pub retry_at: Option<Timer>,
     /// In the list of pending payments.
     pub spot: Spot,
+    pub stopwatch: Stopwatch,
     pub taken_at: Time,
     /// The same moment on the wall clock.
     pub taken_on: WallTime,
@@ -152,6 +154,16 @@ pub(in crate::payments) enum Bottleneck {
     Node,
 }
 
+impl Bottleneck {
+    pub fn phase(self) -> PaymentPhase {
+        match self {
+            Self::Lane(_) => PaymentPhase::Lane,
+            Self::Silence(_) => PaymentPhase::Probe,
+            Self::Retries | Self::Turn | Self::Window(_) | Self::Node => PaymentPhase::Line,
+        }
+    }
+}
+
 /// What a payment is doing.
 #[derive(Debug)]
 pub(super) enum Phase {
@@ -207,6 +219,7 @@ impl Sending {
             lost_swap: None,
             retry_at: None,
             spot: Spot::default(),
+            stopwatch: Stopwatch::default(),
             taken_at: Time(0),
             taken_on: WallTime(0),
             tried_at: Time(0),
