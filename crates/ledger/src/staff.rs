@@ -115,6 +115,12 @@ impl Hub {
         staff: Caller,
         request: oversight::Request,
     ) -> Result<Reply, oversight::Refusal> {
+        if matches!(request, oversight::Request::SetToken { token, .. } if token.roles.has(oversight::Role::Personal))
+        {
+            return Err(oversight::Refusal::Invalid(
+                "a hub keeps no personal details, so it has no role personal".into(),
+            ));
+        }
         let (id, stored) = match self.ledger.oversight.serve(cx, staff, request)? {
             Served::Reply(reply) => return Ok(Reply::Oversight(reply)),
             Served::Approving(id, stored) => (id, stored),

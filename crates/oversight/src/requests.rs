@@ -156,6 +156,7 @@ impl<K: Keeper> Oversight<K> {
         request: Request,
     ) -> Result<Served, Refusal> {
         let shown = |approval: Approval| Reply::Approval(approval.into());
+        let roles = self.roles_of(caller).unwrap_or_default();
         Ok(Served::Reply(match request {
             Request::SetToken { name, token, .. } => {
                 self.set_token(cx, name, Some(token));
@@ -172,8 +173,10 @@ impl<K: Keeper> Oversight<K> {
             Request::Tokens => {
                 Reply::Tokens(self.staff().iter().map(|(name, it)| (name, it.roles)).collect())
             }
-            Request::Overview { after, file } => Reply::Overview(self.overview(cx, after, file)?.into()),
-            Request::Approval(id) => shown(self.find(cx, id)?),
+            Request::Overview { after, file } => {
+                Reply::Overview(self.overview(cx, after, file, roles)?.into())
+            }
+            Request::Approval(id) => shown(self.find(cx, id, roles)?),
             Request::Approve(id) if self.waiting.awaits_lost_decision(id) => {
                 return Err(Refusal::Invalid(INHERITED.into()));
             }
@@ -324,9 +327,13 @@ impl<K: Keeper> Oversight<K> {
         self.end(cx, id, ApprovalState::Rejected, by)
     }
 
-    fn find(&self, cx: &mut Context<'_>, id: Name) -> Result<Approval, Refusal> {
-        let waiting =
-            self.waiting.get(id).map(Waiting::shown).or_else(|| self.waiting.file(id)).map(Notice::Approval);
+    fn find(&self, cx: &mut Context<'_>, id: Name, roles: Roles) -> Result<Approval, Refusal> {
+        let waiting = self
+            .waiting
+            .get(id)
+            .map(|it| it.shown_to(roles))
+            .or_else(|| self.waiting.file(id))
+            .map(Notice::Approval);
         match waiting.or_else(|| K::find(cx, &key_of(id))) {
             Some(Notice::Approval(mut approval)) => {
                 if self.waiting.awaits_lost_decision(id) {
@@ -339,7 +346,7 @@ impl<K: Keeper> Oversight<K> {
     }
 
     fn repeat(&self, cx: &mut Context<'_>, id: Name, decision: ApprovalState) -> Result<Approval, Refusal> {
-        match self.find(cx, id)? {
+        match self.find(cx, id, Roles::NONE)? {
             ended if ended.state == decision => Ok(ended),
             ended => Err(Refusal::Invalid(format!("it has already ended as {}", ended.state))),
         }
@@ -354,6 +361,7 @@ impl<K: Keeper> Oversight<K> {
         cx: &mut Context<'_>,
         after: Option<Name>,
         file: Option<Name>,
+        roles: Roles,
     ) -> Result<Overview, Refusal> {
         let (policy, mut left) = (self.policy().cloned(), Policy::default());
         for (purse, asset, _) in policy.iter().flat_map(Policy::allowances) {
@@ -362,9 +370,9 @@ impl<K: Keeper> Oversight<K> {
         let mut rest: Box<dyn Iterator<Item = Approval>> = match file {
             Some(id) => {
                 let gone = || Refusal::NotFound(format!("{id} is no file that waits, or it has changed"));
-                Box::new(self.waiting.rows(id, after).ok_or_else(gone)?.map(Waiting::shown))
+                Box::new(self.waiting.rows(id, after).ok_or_else(gone)?.map(|it| it.shown_to(roles)))
             }
-            None => Box::new(self.waiting.listed(after)),
+            None => Box::new(self.waiting.listed(after, roles)),
         };
         let mut waiting = Vec::from_iter(rest.by_ref().take(PAGE));
         let next = rest.next().and(waiting.last()).map(|last| last.id);

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 const MAX_TOKENS: usize = 256;
 
-/// Every token can read. Each role adds some changes.
+/// Every token can read all but personal details. `personal` adds those, and each other role some changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -20,6 +20,7 @@ pub enum Role {
     Treasury,
     Feed,
     Approver,
+    Personal,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -50,7 +51,8 @@ pub struct Staff {
 }
 
 impl Role {
-    const ALL: [Self; 5] = [Self::Payments, Self::Accounts, Self::Treasury, Self::Feed, Self::Approver];
+    const ALL: [Self; 6] =
+        [Self::Payments, Self::Accounts, Self::Treasury, Self::Feed, Self::Approver, Self::Personal];
 }
 
 impl fmt::Display for Role {
@@ -69,7 +71,8 @@ impl FromStr for Role {
 
 impl Roles {
     pub const NONE: Self = Self(0);
-    /// Those of the admin token, and of a named one for which none were chosen.
+    pub const ADMIN: Self = Self(Self::OPERATOR.0 | Self::of(&[Role::Personal]).0);
+    /// Those of a named token for which none were chosen.
     pub const OPERATOR: Self = Self::of(&[Role::Payments, Role::Accounts, Role::Treasury, Role::Feed]);
     /// Any of these may freeze an account or a peer, and turn a request down.
     pub const PEOPLE: Self = Self::of(&[Role::Payments, Role::Accounts, Role::Treasury, Role::Approver]);
@@ -83,6 +86,10 @@ impl Roles {
 
     pub fn has(self, role: Role) -> bool {
         self.has_any(Self::of(&[role]))
+    }
+
+    pub fn only_read(self) -> bool {
+        Self::of(&[Role::Personal]).has_all(self)
     }
 
     pub(crate) fn has_any(self, others: Self) -> bool {

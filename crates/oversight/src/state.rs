@@ -223,7 +223,7 @@ impl<K: Keeper> Oversight<K> {
     pub fn roles_of(&self, caller: Caller) -> Option<Roles> {
         match caller {
             Caller::Reader => Some(Roles::NONE),
-            Caller::Admin(hash) => (Some(hash) == self.admin).then_some(Roles::OPERATOR),
+            Caller::Admin(hash) => (Some(hash) == self.admin).then_some(Roles::ADMIN),
             Caller::Named(name, hash) => self.staff.get(name).filter(|it| it.hash == hash).map(|it| it.roles),
         }
     }

@@ -9,7 +9,7 @@ use tallow_money::{Name, Total};
 use tallow_wire::{TokenHash, WallTime, encode, encoded_length, sha256};
 
 use crate::legible::legible;
-use crate::{Approval, ApprovalState, Caller, Meaning, Request};
+use crate::{Approval, ApprovalState, Caller, Meaning, Request, Role, Roles};
 
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A file's id is this and that of its last row. So it names no row that is added after an approver has seen it.
@@ -116,9 +116,12 @@ impl Waiting {
         }
     }
 
-    pub fn shown(&self) -> Approval {
+    /// Nobody can judge a payment without knowing whom it is for, so an approver is shown the names in it too.
+    pub fn shown_to(&self, roles: Roles) -> Approval {
         let mut shown = self.approval();
-        shown.details.extend(self.meaning.personal.iter().map(|line| legible(line)));
+        if roles.has(Role::Personal) || roles.has(Role::Approver) {
+            shown.details.extend(self.meaning.personal.iter().map(|line| legible(line)));
+        }
         shown
     }
 
@@ -232,15 +235,15 @@ impl Table {
     }
 
     /// Oldest first. A file of several rows is one entry, in the place of its last.
-    pub fn listed(&self, after: Option<Name>) -> impl Iterator<Item = Approval> {
+    pub fn listed(&self, after: Option<Name>, roles: Roles) -> impl Iterator<Item = Approval> {
         let after = after.map(|id| last_row_of(id).unwrap_or(id));
         self.after(after).filter(|it| it.cleared_by.is_none() && !self.inherited.contains(&it.id)).filter_map(
-            |it| match self.group(it).map(|file| &self.files[&file]) {
+            move |it| match self.group(it).map(|file| &self.files[&file]) {
                 Some(rows) if rows.len() > 1 => {
                     let is_last = rows.keys().next_back() == Some(&it.number);
                     is_last.then(|| self.file(it.file_id()))?
                 }
-                _ => Some(it.shown()),
+                _ => Some(it.shown_to(roles)),
             },
         )
     }

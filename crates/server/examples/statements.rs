@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use anyhow::ensure;
 use serde_json::json;
+use tallow_engine::business::Sight;
 use tallow_engine::statement::Booking;
 use tallow_engine::{Activity, Address, HistoryRow, Order, Payment};
 use tallow_journal::{Entry, History};
@@ -73,7 +74,8 @@ fn main() -> anyhow::Result<()> {
     for (account, month) in
         ["customer-7", "shop", "wholesaler"].into_iter().flat_map(|it| [0, 5, 11].map(|month| (it, month)))
     {
-        let (ledger, began) = (Ledger { history, account: account.parse()?, method }, Instant::now());
+        let (ledger, began) =
+            (Ledger { history, account: account.parse()?, method, sight: Sight::Full }, Instant::now());
         let first = ledger.open(WallTime(month * MONTH_MS), WallTime((month + 1) * MONTH_MS))?;
         let (mut next, mut lines, mut sum, mut first_page) = (Some(first), 0, first.opening, None);
         while let Some(mark) = next {

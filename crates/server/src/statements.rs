@@ -6,6 +6,7 @@ mod tests;
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use tallow_engine::business::Sight;
 use tallow_engine::statement::{Booking, Kind};
 use tallow_engine::{Activity, HistoryRow, own_account};
 use tallow_journal::Entry;
@@ -58,6 +59,7 @@ pub struct Ledger<'a> {
     pub history: &'a HistoryReader,
     pub account: Name,
     pub method: Method,
+    pub sight: Sight,
 }
 
 /// What a row did to a balance.
@@ -69,7 +71,7 @@ struct Change {
 
 impl Change {
     /// Of the first release's rows, a receipt's stand each for what it added, and otherwise the last for all.
-    fn of(history: &HistoryReader, offset: u64, entry: &Entry) -> io::Result<Option<Self>> {
+    fn of(history: &HistoryReader, offset: u64, entry: &Entry, sight: Sight) -> io::Result<Option<Self>> {
         let HistoryRow { activity, booking, .. } =
             HistoryRow::open(&entry.value, &history.day_keys()).map_err(io::Error::other)?;
         let is_old = |entry: &Entry| HistoryRow::predates_bookings(&entry.value);
@@ -85,7 +87,7 @@ impl Change {
             }
             None => return Ok(None),
         };
-        Ok(Some(Self { activity: activity.into_owned(), amount, balance }))
+        Ok(Some(Self { activity: sight.of(activity.into_owned()), amount, balance }))
     }
 }
 
@@ -151,7 +153,7 @@ impl Ledger<'_> {
 
     fn change(&self, offset: u64, entry: &Entry) -> io::Result<Option<Change>> {
         let is_ours = |change: &Change| change.activity.balance() == Some((self.account, self.method));
-        Ok(Change::of(self.history, offset, entry)?.filter(is_ours))
+        Ok(Change::of(self.history, offset, entry, self.sight)?.filter(is_ours))
     }
 
     /// Only packets move a balance between two rows.
@@ -181,6 +183,7 @@ pub fn of_all_accounts(
     history: &HistoryReader,
     (mut place, end): (u64, u64),
     limit: usize,
+    sight: Sight,
 ) -> io::Result<(Vec<Transaction>, Option<u64>)> {
     let (mut lines, mut rows, own) = (Vec::new(), 0, own_account());
     while place < end {
@@ -191,10 +194,11 @@ pub fn of_all_accounts(
             let offset = std::mem::replace(&mut place, next);
             rows += 1;
             if entry.owner.parse::<Name>().is_ok_and(|owner| owner != own)
-                && let Some(Change { activity, amount, balance }) = Change::of(history, offset, &entry)?
+                && let Some(Change { activity, amount, balance }) =
+                    Change::of(history, offset, &entry, sight)?
                 && let Some((account, method)) = activity.balance()
             {
-                let ledger = Ledger { history, account, method };
+                let ledger = Ledger { history, account, method, sight };
                 if let Some(balance) = balance {
                     let before = ledger.balance_after(history.previous(offset)?)?;
                     lines.extend(ledger.packets(entry.at, before, balance - amount));

@@ -46,7 +46,7 @@ pub enum TokenAction {
     /// Give one person or program a token, in place of any with that name
     Add {
         name: Name,
-        /// What it may change: payments, accounts, treasury, feed or approver [default: all but approver]
+        /// payments, accounts, treasury, feed, approver, or personal to read payers, payees and holders [default: the first four]
         #[arg(long = "role", value_name = "ROLE", value_delimiter = ',')]
         roles: Option<Vec<Role>>,
         /// It can change nothing

@@ -41,6 +41,10 @@ impl Verify {
         }
         let status: SignedStatus =
             serde_json::from_str(&text).with_context(|| format!("{path} is not a receipt"))?;
+        anyhow::ensure!(
+            !status.payee.is_hidden(),
+            "{path} lacks its payee: get it again with a token that has the role personal"
+        );
         if !status.is_genuine() {
             return Err(Exit::Refused
                 .because("the receiver's node has not signed this: it is forged, or was changed"));

@@ -33,6 +33,6 @@ impl Payer {
                 "the payer needs a name, and each of its fields has at most {MAX_FIELD} bytes"
             ));
         }
-        Ok(())
+        super::sight::check_not_hidden(&self.fields())
     }
 }

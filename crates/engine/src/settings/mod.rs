@@ -20,12 +20,10 @@ pub(crate) use self::entries::Place;
 pub(crate) use self::file::Versions;
 pub use self::file::{Difference, Proposal, Seed, name_entries};
 pub(crate) use self::twins::{twins, twins_in};
+pub use crate::business::HIDDEN;
 use crate::prices::MakerSettings;
 use crate::routes::Relays;
 use crate::types::band::Band;
-
-/// Stands for a secret in whatever shows the settings. Given back, it keeps that secret.
-pub const HIDDEN: &str = "(hidden)";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]

@@ -4,22 +4,11 @@ use tallow_journal::DayKeys;
 use tallow_wire::{Malformed, WallTime};
 
 use super::codec::{read_whole, with_written};
-use crate::business::{PayeeDetails, Payer};
+use crate::business::{PayeeDetails, Personal};
 use crate::types::history::Activity;
 use crate::types::order::Order;
 
 const ERASED: &str = "(erased)";
-
-fn of_people<'a>(
-    payer: &'a mut Option<Box<Payer>>,
-    payee: &'a mut Option<Box<PayeeDetails>>,
-) -> Vec<&'a mut String> {
-    let payer = payer.as_deref_mut().map(|Payer { name, address, country, date_of_birth, identifier }| {
-        [name, address, country, date_of_birth, identifier]
-    });
-    let payee = payee.as_deref_mut().map(|PayeeDetails { name, account }| [name, account]);
-    payer.into_iter().flatten().chain(payee.into_iter().flatten()).collect()
-}
 
 impl Activity {
     /// When it began, if it has any.
@@ -32,33 +21,26 @@ impl Activity {
         }
     }
 
-    /// Their order is a stored format.
-    fn personal_fields(&mut self) -> Vec<&mut String> {
-        match self {
-            Self::Sent(it) => {
-                let mut fields = of_people(&mut it.order.payer, &mut it.order.payee);
-                let signed = it.status.iter_mut().map(|status| &mut status.receipt.payee);
-                fields.extend(signed.flat_map(|PayeeDetails { name, account }| [name, account]));
-                fields
-            }
-            Self::Received(it) => of_people(&mut it.payer, &mut it.payee),
-            Self::Review(it) => of_people(&mut it.payer, &mut it.payee),
-            _ => Vec::new(),
-        }
-    }
-
     /// Itself as it will be once it is erased, and what it has besides.
     pub(super) fn sealed(&self, keys: &DayKeys) -> Option<(Self, Vec<u8>)> {
         let (since, mut erased) = (self.personal_since()?, self.clone());
-        let filled = erased.personal_fields().into_iter().filter(|field| !field.is_empty());
-        let details = Vec::from_iter(filled.map(|field| std::mem::replace(field, ERASED.into())));
+        let mut details = Vec::new();
+        erased.each_detail(&mut |field| {
+            details.extend((!field.is_empty()).then(|| std::mem::replace(field, ERASED.into())));
+        });
         Some((erased, keys.seal(since, with_written(&details, <[u8]>::to_vec))))
     }
 
     pub(super) fn unseal(&mut self, keys: &DayKeys, sealed: &[u8]) -> Result<(), Malformed> {
         let Some(details) = keys.open(sealed) else { return Ok(()) };
-        let filled = self.personal_fields().into_iter().filter(|field| !field.is_empty());
-        filled.zip(read_whole::<Vec<String>>(&details)?).for_each(|(field, detail)| *field = detail);
+        let mut details = read_whole::<Vec<String>>(&details)?.into_iter();
+        self.each_detail(&mut |field| {
+            if !field.is_empty()
+                && let Some(detail) = details.next()
+            {
+                *field = detail;
+            }
+        });
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ pub mod likeness;
 pub mod order;
 pub mod origin;
 pub mod payee;
+mod personal;
 pub mod phases;
 pub mod refusal;
 pub mod request;

@@ -1,7 +1,8 @@
 //! Who may use a route. Each handler takes one of these guards as its first argument.
 //!
 //! The admin token opens everything. The read token opens every `GET`. An account's token opens that
-//! account's routes and nothing else. A named token reads everything, and the engine judges its changes by its roles.
+//! account's routes and nothing else. A named token opens every `GET` too, and the engine judges its changes by its
+//! roles. Only the admin token, an account's own and one with the role `personal` are [shown](Api::sight) personal details.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,7 +11,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method as Verb, header};
 use serde::Deserialize;
-use tallow_engine::business::Role;
+use tallow_engine::business::{Role, Sight};
 use tallow_engine::{Account, Proviso, Request, own_account};
 use tallow_money::{Method, Name};
 use tallow_oversight::{self as oversight, Roles};
@@ -104,6 +105,21 @@ fn refuse(api: &Api, token: &str) -> ApiError {
     unauthorized()
 }
 
+impl Api {
+    /// By the roles that the token has now, which may be fewer than when its connection began.
+    pub(super) fn sight(&self, asker: Asker) -> Sight {
+        let may_read = match asker {
+            Asker::Trusted | Asker::Owner(..) | Asker::Operator(oversight::Caller::Admin(_)) => true,
+            Asker::Unknown | Asker::Operator(oversight::Caller::Reader) => false,
+            Asker::Operator(oversight::Caller::Named(name, hash)) => {
+                let token = self.tokens.borrow().named.get(name);
+                token.is_some_and(|it| it.hash == hash && it.roles.has(oversight::Role::Personal))
+            }
+        };
+        if may_read { Sight::Full } else { Sight::Impersonal }
+    }
+}
+
 impl Operator {
     pub fn admit(api: &Api, request: &Parts) -> Result<Self, ApiError> {
         let (token, only_reads) =
@@ -152,7 +168,7 @@ impl Operator {
             api.node.ready()?;
         }
         let (caller, roles) = match (role, known.of(Role::Admin)) {
-            (Some(Role::Admin), Some(hash)) => (oversight::Caller::Admin(hash), Roles::OPERATOR),
+            (Some(Role::Admin), Some(hash)) => (oversight::Caller::Admin(hash), Roles::ADMIN),
             (Some(_), _) => (oversight::Caller::Reader, Roles::NONE),
             (None, _) => tokens
                 .named
@@ -160,7 +176,7 @@ impl Operator {
                 .filter(|_| !tokens.was_api_token(token))
                 .ok_or_else(|| refuse(api, token))?,
         };
-        if roles == Roles::NONE && !only_reads {
+        if roles.only_read() && !only_reads {
             let which = caller.name().map_or("the read token".into(), |name| format!("the token {name}"));
             return Err(ApiError::new(
                 Cause::Forbidden,
@@ -174,6 +190,16 @@ impl Operator {
 impl Customer {
     pub fn is_owner(&self) -> bool {
         matches!(self.caller, Caller::Owner(_))
+    }
+
+    /// Its answer can tell a name, so it is not for a token that only reads.
+    pub fn check_may_ask_about_payee(&self) -> Result<(), ApiError> {
+        match &self.caller {
+            Caller::Operator(it) if !it.roles.has(oversight::Role::Personal) => {
+                it.check_role(oversight::Role::Payments)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A packet cannot wait for a second person.

@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::asker::Asker;
 use super::auth::{Customer, Operator};
 use super::extract::{Json, Path, Query};
 use super::history::unreadable;
@@ -61,6 +62,7 @@ struct Listener {
     api: Arc<Api>,
     reader: Reader,
     follower: Follower,
+    asker: Asker,
 }
 
 enum Reader {
@@ -136,7 +138,8 @@ async fn notices(_: Operator, State(api): Shared) -> Result<Json<Vec<Event>>, Ap
 /// Each webhook's trouble, and the events that its server has refused
 #[utoipa::path(get, path = "/v1/webhooks", responses((status = OK, body = BTreeMap<String, WebhookView>)))]
 async fn webhooks(_: Operator, State(api): Shared) -> Json<BTreeMap<Name, WebhookView>> {
-    Json(api.events.webhooks.all().iter().map(|(name, hook)| (*name, hook.view())).collect())
+    let sight = api.sight(Asker::present());
+    Json(api.events.webhooks.all().iter().map(|(name, hook)| (*name, hook.view(sight))).collect())
 }
 
 /// Stop trying to deliver a refused event
@@ -191,14 +194,14 @@ impl Listener {
     fn new(api: Arc<Api>, reader: Reader, after: Option<Cursor>) -> Result<Self, ApiError> {
         let account = reader.account();
         api.streams.open(account)?;
-        Ok(Self { follower: api.events.follow(account, after), api, reader })
+        Ok(Self { follower: api.events.follow(account, after), api, reader, asker: Asker::present() })
     }
 
     /// The first read comes before the status, so that a bad cursor is refused like any other bad request.
     async fn respond(mut self) -> Result<Response, ApiError> {
         self.api.check_current().await?;
         let first = self.follower.read().await.map_err(unreadable)?;
-        let first = stream::iter([self.write(&first)]);
+        let first = stream::iter([self.write(first)]);
         let rest = stream::unfold(self, async |mut listener| Some((listener.next().await?, listener)));
         let headers = [(header::CONTENT_TYPE, EVENT_STREAM), (header::CACHE_CONTROL, "no-store"), UNBUFFERED];
         Ok((headers, Body::from_stream(first.chain(rest))).into_response())
@@ -214,19 +217,19 @@ impl Listener {
             Reader::Operator(operator) => operator.renew(&self.api).ok()?,
             Reader::Customer(customer) => customer.renew(&self.api).ok()?,
         }
-        Some(self.write(&events))
+        Some(self.write(events))
     }
 
     /// With no events it gives the cursor alone, which a client notes and does not dispatch.
-    fn write(&self, events: &[Event]) -> io::Result<Vec<u8>> {
-        let mut out = Vec::new();
-        for event in events {
-            write!(out, "id: {}\ndata: ", event.cursor)?;
-            write_line(&mut out, event);
-            out.push(b'\n');
-        }
+    fn write(&self, events: Vec<Event>) -> io::Result<Vec<u8>> {
+        let (mut out, sight) = (Vec::new(), self.api.sight(self.asker));
         if events.is_empty() {
             write!(out, "id: {}\n\n", self.follower.cursor())?;
+        }
+        for event in events {
+            write!(out, "id: {}\ndata: ", event.cursor)?;
+            write_line(&mut out, &sight.of(event));
+            out.push(b'\n');
         }
         Ok(out)
     }

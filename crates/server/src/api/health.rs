@@ -12,6 +12,7 @@ use tallow_journal::JournalStatus;
 use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
+use super::asker::Asker;
 use super::{Api, ApiError, Cause, Shared, ask};
 use crate::handle::{FromParty, Party, Unavailable};
 
@@ -72,7 +73,7 @@ impl Api {
         let patience = if only_reads { STALL } else { LONG_STALL };
         tokio::select! {
             biased;
-            reply = self.node.ask_for(party, request) => Ok(reply?),
+            reply = self.node.ask_for(party, request) => Ok(self.sight(Asker::present()).of(reply?)),
             stalled = self.stall(patience) => Err(stalled),
         }
     }

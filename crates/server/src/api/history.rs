@@ -10,6 +10,7 @@ use axum::response::{AppendHeaders, IntoResponse};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tallow_engine::Activity;
+use tallow_engine::business::Sight;
 use tallow_engine::statement::{self, Kind};
 use tallow_journal::{DayKeys, Entry};
 use tallow_wire::WallTime;
@@ -17,6 +18,7 @@ use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
+use super::asker::Asker;
 use super::auth::{Pager, Viewer};
 use super::extract::{Query, page_size};
 use super::pieces::pieces;
@@ -112,13 +114,13 @@ pub async fn page(
     let turn = pager.turn(&api).await?;
     let veil = api.events.veil().await.map_err(unreadable)?;
     let before = before.map(|text| read_cursor(&text, &veil)).transpose()?;
-    let history = api.history.clone();
+    let (history, sight) = (api.history.clone(), api.sight(Asker::present()));
     // The turn is held even if the caller leaves.
     let walking = spawn_blocking(move || {
         let keys = &api.history.day_keys();
         let is_wanted = |entry: &Entry| {
             search.is_empty()
-                || Activity::open(&entry.value, keys).ok().is_none_or(|it| search.may_match(&it))
+                || Activity::open(&entry.value, keys).ok().is_none_or(|it| search.may_match(&sight.of(it)))
         };
         let mut walk = api.history.walk_page(&owner, before, limit, (since, until), is_wanted)?;
         if only_new {
@@ -142,7 +144,7 @@ pub async fn page(
     let writing = spawn_blocking(move || {
         let page = history
             .entries_of(walk)
-            .and_then(|entries| write_page(&entries, &history.day_keys(), &search, next));
+            .and_then(|entries| write_page(&entries, (&history.day_keys(), sight), &search, next));
         let page = page.inspect_err(|error| tracing::error!(%error, "the history cannot be read"))?;
         io::Result::Ok(pieces(page.into(), turn.per_piece()).map(io::Result::Ok))
     });
@@ -183,7 +185,7 @@ pub fn unreadable(error: io::Error) -> ApiError {
 
 fn write_page(
     entries: &[Entry],
-    keys: &DayKeys,
+    (keys, sight): (&DayKeys, Sight),
     search: &Search,
     next: Option<String>,
 ) -> io::Result<Vec<u8>> {
@@ -198,7 +200,7 @@ fn write_page(
     };
     let entries = entries
         .iter()
-        .map(|entry| Activity::open(&entry.value, keys).map(as_of_now))
+        .map(|entry| Activity::open(&entry.value, keys).map(|it| as_of_now(sight.of(it))))
         .collect::<Result<_, _>>();
     let mut entries: Vec<_> = entries.map_err(io::Error::other)?;
     entries.retain(|activity| search.matches(activity));

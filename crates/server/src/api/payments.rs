@@ -113,6 +113,9 @@ async fn quote(
         name: ask.payee_name.unwrap_or_default(),
         account: ask.payee_account.unwrap_or_default(),
     });
+    if payee.is_some() {
+        sender.check_may_ask_about_payee()?;
+    }
     let quoting = async { Ok(ask!(api, request.into() => Quote)) };
     let (mut quote, check) = tokio::try_join!(quoting, api.check_for_quote(account, (from, to), payee))?;
     quote.terms.check = check;

@@ -40,7 +40,7 @@ pub struct TokenTerms {
     /// It opens only what the read token opens.
     #[serde(default)]
     pub read_only: bool,
-    /// What it may change. Defaults to all but `approver`.
+    /// Defaults to all but `approver` and `personal`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub roles: Option<Roles>,
     /// The hash that `tallow token new` gave the token's holder. Without it, the node makes a token and shows it to the
@@ -76,7 +76,7 @@ impl TokenTerms {
 
 impl From<(Name, Roles)> for TokenView {
     fn from((name, roles): (Name, Roles)) -> Self {
-        Self { name, read_only: roles == Roles::NONE, roles, token: None }
+        Self { name, read_only: roles.only_read(), roles, token: None }
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
+use super::asker::Asker;
 use super::auth::{Operator, Pager, Viewer};
 use super::extract::Query;
 use super::history::{page_size_for, period, unreadable};
@@ -106,8 +107,9 @@ async fn statement(
         // If the period has ended meanwhile, that balance may hold what came after it.
         latest = (wall_time() < until).then_some((newest, balance));
     }
+    let sight = api.sight(Asker::present());
     let page = move |history: &HistoryReader| {
-        let ledger = Ledger { history, account, method };
+        let ledger = Ledger { history, account, method, sight };
         let mark = match mark {
             Some(mark) if history.is_row_of(account.as_str(), mark.row.unwrap_or(u64::MAX))? => mark,
             Some(_) => return Err(io::Error::new(io::ErrorKind::InvalidInput, NOT_A_CURSOR)),
@@ -140,13 +142,14 @@ async fn transactions(
     api.node.ready()?;
     api.check_current().await?;
     let veil = api.events.veil().await.map_err(unreadable)?;
+    let sight = api.sight(Asker::present());
     let page = move |history: &HistoryReader| {
         let start = after.map_or_else(|| history.place_of(since), |hidden| Ok(veil.reveal(hidden)))?;
         let end = history.place_of(until)?;
         if start > history.end()? {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, NOT_A_CURSOR));
         }
-        let (lines, next) = statements::of_all_accounts(history, (start, end), limit)?;
+        let (lines, next) = statements::of_all_accounts(history, (start, end), limit, sight)?;
         Ok(TransactionPage { lines, next: next.map(|place| veil.hide(place).to_string()) })
     };
     read(&api, &Pager::Node(operator), page).await.map(|(page, turn)| turn.send(&page))

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use serde::Serialize;
-use tallow_engine::business::{Action, Invoice, InvoiceState, Review};
+use tallow_engine::business::{Action, Invoice, InvoiceState, Personal, Review};
 use tallow_engine::prices::{Hedge, Trade};
 use tallow_engine::{Activity, Credit, HistoryRow, News, Payment, Payout, PayoutState, Receipt};
 use tallow_journal::Entry;
@@ -194,6 +194,33 @@ impl Follower {
         tokio::select! {
             () = self.events.history.grown_past(self.place) => {}
             () = self.events.notices.given_after(self.position().notice), if self.account.is_none() => {}
+        }
+    }
+}
+
+impl Personal for Event {
+    fn each_detail(&mut self, visit: &mut impl FnMut(&mut String)) {
+        match &mut self.body {
+            Body::PaymentFinished(payment)
+            | Body::PaymentReturned(payment)
+            | Body::PaymentStatus(payment)
+            | Body::PaymentTakenTwice(payment) => payment.each_detail(visit),
+            Body::PaymentReceived(receipt) => receipt.each_detail(visit),
+            Body::Review(review) | Body::Remittance(review) => review.each_detail(visit),
+            Body::Credit(_)
+            | Body::CreditReversed(_)
+            | Body::Fee(_)
+            | Body::InvoiceCreated(_)
+            | Body::InvoicePartlyPaid(_)
+            | Body::InvoicePaid(_)
+            | Body::InvoiceClosed(_)
+            | Body::InvoiceVoided(_)
+            | Body::Trade(_)
+            | Body::Hedge(_)
+            | Body::Payout(_)
+            | Body::Approval(_)
+            | Body::SecretKeyUsed(_)
+            | Body::Notice(_) => {}
         }
     }
 }

@@ -21,7 +21,7 @@ fn packets_since_an_upgrade_stand_after_the_first_releases_rows_on_pages_of_any_
     let mut index = HistoryIndex::open(folder.path()).unwrap();
     index.add(rows.map(entry).into(), 1).unwrap();
 
-    let ledger = Ledger { history: &index.reader(), account, method };
+    let ledger = Ledger { history: &index.reader(), account, method, sight: super::Sight::Full };
     for limit in [1, 2, 100] {
         let (mut next, mut lines) = (ledger.open(WallTime(0), WallTime(9)).ok(), Vec::new());
         while let Some(mark) = next {

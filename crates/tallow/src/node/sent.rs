@@ -71,6 +71,14 @@ pub async fn compare_waiting(node: &Node, new: &NewPayment, mut error: ClientErr
     error
 }
 
+/// Whether a payment is the one that was meant depends on its payee.
+pub fn hidden_payee(key: &str) -> ClientError {
+    let message = format!(
+        "the key {key:?} was used before, and only a token with the role personal can tell whether for the same payee"
+    );
+    ClientError::Refused(Problem { key_used: true, ..Problem::new(Cause::Forbidden, message) })
+}
+
 /// `due` is what the order's bill lacked, which a repeat need not state.
 async fn check_same(
     node: &Node,
@@ -89,6 +97,7 @@ async fn check_same(
     let deliver =
         new.deliver.or(new.quote.as_ref().filter(|quote| quote.is_exact()).and_then(|quote| quote.minimum()));
     let is_for_same = match (&order.payee, &new.payee) {
+        (Some(first), Some(_)) if first.is_hidden() => return Err(hidden_payee(&order.key)),
         (Some(first), Some(payee)) => first.is_erased() || first.is(payee),
         (first, payee) => first == payee,
     };

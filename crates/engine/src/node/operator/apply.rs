@@ -199,6 +199,10 @@ impl Node {
             self.try_change(cx, &mut it.trial, &change)?;
             if let Some(caller) = it.caller {
                 self.oversight.check(caller, change.role().into())?;
+                // Whoever names a webhook's server reads its events.
+                if matches!(change, Change::Webhook(_, Some(_))) {
+                    self.oversight.check(caller, tallow_oversight::Role::Personal.into())?;
+                }
                 it.is_grave =
                     it.is_grave || (self.oversight.policy().is_some() && !self.is_harmless(&change));
             }

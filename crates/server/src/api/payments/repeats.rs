@@ -12,6 +12,7 @@ use tokio::task::spawn_blocking;
 use utoipa::ToSchema;
 
 use super::answer;
+use crate::api::asker::Asker;
 use crate::api::auth::Sender;
 use crate::api::extract::Json;
 use crate::api::history::unreadable;
@@ -58,12 +59,14 @@ pub(super) async fn pay(
         Err(refusal) => return Err(api.explain(refusal)),
     };
     if is_free
-        && let Some((earlier, what)) = latest_like(api, order).await?
+        // The payees are compared whether or not the caller may read them.
+        && let Some((earlier, what)) = Asker::Trusted.does(latest_like(api, order)).await?
         && check.confirmed.as_ref() != Some(&earlier.order.key)
     {
         let message = format!("the same amount {what} to this receiver, with the key {}", earlier.order.key);
         let error = Problem::new(Cause::PossibleRepeat, message);
-        return Ok((error.code.status(), Json(Conflict { error, earlier: Some(earlier) })).into_response());
+        let earlier = Some(api.sight(Asker::present()).of(earlier));
+        return Ok((error.code.status(), Json(Conflict { error, earlier })).into_response());
     }
     api.ask(at_once).await?;
     drop(turn);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
+use tallow_engine::business::Personal;
 use tallow_engine::{Address, Event as Notice};
 use tallow_money::Name;
 use tokio::time::Instant;
@@ -54,10 +55,23 @@ impl From<&Event> for Parcel {
 #[derive(Serialize, ToSchema)]
 pub struct RefusedEvent {
     #[schema(value_type = Object)]
-    event: Box<RawValue>,
+    event: Value,
     /// By itself, since the node started. An event that waits behind another of its subject has none.
     tries: u32,
     error: Option<String>,
+}
+
+impl Personal for RefusedEvent {
+    fn each_detail(&mut self, visit: &mut impl FnMut(&mut String)) {
+        for place in ["payer", "payee", "order/payer", "order/payee", "status/receipt/payee"] {
+            let person = self.event.pointer_mut(&format!("/data/{place}")).and_then(Value::as_object_mut);
+            for detail in person.into_iter().flat_map(|it| it.values_mut()) {
+                if let Value::String(text) = detail {
+                    visit(text);
+                }
+            }
+        }
+    }
 }
 
 struct Entry {
@@ -171,7 +185,7 @@ impl Backlog {
 
     pub fn view(&self, limit: usize) -> Vec<RefusedEvent> {
         let view = |entry: &Entry| RefusedEvent {
-            event: entry.parcel.event.clone(),
+            event: serde_json::from_str(entry.parcel.event.get()).expect("it is JSON"),
             tries: entry.tries,
             error: entry.error.clone(),
         };

@@ -8,6 +8,7 @@ use std::{io, slice};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
+use tallow_engine::business::Sight;
 use tallow_money::Name;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -88,9 +89,10 @@ impl Hook {
         Arc::new(Self { name, account, after, state, changed: Notify::new(), saved })
     }
 
-    pub fn view(&self) -> WebhookView {
+    pub fn view(&self, sight: Sight) -> WebhookView {
         let State { backlog, error, .. } = &*self.state();
-        WebhookView { error: error.clone(), refused: backlog.len(), events: backlog.view(MAX_SHOWN) }
+        let events = backlog.view(MAX_SHOWN).into_iter().map(|event| sight.of(event)).collect();
+        WebhookView { error: error.clone(), refused: backlog.len(), events }
     }
 
     /// Whether new events are getting through, and how many are refused.

@@ -126,7 +126,10 @@ impl Rig {
     }
 
     fn refused(&self) -> Vec<Value> {
-        serde_json::to_value(self.hook().view()).unwrap()["events"].as_array().unwrap().clone()
+        serde_json::to_value(self.hook().view(tallow_engine::business::Sight::Full)).unwrap()["events"]
+            .as_array()
+            .unwrap()
+            .clone()
     }
 
     async fn until(&self, holds: impl Fn(&Self) -> bool) {

@@ -10,6 +10,7 @@ use tallow_server::api::{ClientError, Problem};
 use super::LOOKUPS_AT_ONCE;
 use super::sender::Sender;
 use crate::node::remote::explain;
+use crate::node::sent::hidden_payee;
 use crate::node::sheet::Row;
 
 pub async fn check(sender: &Sender<'_>, rows: impl Iterator<Item = Row>) -> anyhow::Result<()> {
@@ -20,7 +21,13 @@ pub async fn check(sender: &Sender<'_>, rows: impl Iterator<Item = Row>) -> anyh
     let look_up = async |(line, key, now): (u64, String, String)| (line, now, order_of(sender, &key).await);
     let mut found = stream::iter(numbers).map(look_up).buffered(LOOKUPS_AT_ONCE);
     while let Some((line, now, order)) = found.next().await {
-        if let Some(first) = order.map_err(explain)?.and_then(|order| Some(order.payee?.account))
+        let order = order.map_err(explain)?;
+        if let Some(order) =
+            order.as_ref().filter(|order| order.payee.as_ref().is_some_and(|it| it.is_hidden()))
+        {
+            return Err(explain(hidden_payee(&order.key)));
+        }
+        if let Some(first) = order.and_then(|order| Some(order.payee?.account))
             && first != now
             && as_number(&first).is_some_and(|saved| saved == now)
         {
