@@ -377,9 +377,9 @@ PATCHES = [
     ),
     (
         "payments/send/orders.rs",
-        "let until = cx.now.time + wait;\n        if let Some(sending) = self.sending.get_mut(&key) {",
-        """let mut order = order;
-        if crate::broken("pay-half-and-call-it-whole") { order.amount.0 /= 2; }
+        "let (until, &PreparedOrder { ref order, key, purpose, .. }) = (cx.now.time + wait, &prepared);",
+        """let mut prepared = prepared;
+        if crate::broken("pay-half-and-call-it-whole") { prepared.order.amount.0 /= 2; }
         $0""",
     ),
     (

@@ -71,7 +71,7 @@ impl Node {
         }
         let ahead = self.treasury.warnings.moved_ahead_of(new.asset, &new.key).unwrap_or_default();
         let (mut early, mut left) = ([Early::default(); 2], Vec::new());
-        let has_waited = self.payments.restore.asked_at.is_some();
+        let has_waited = self.payments.restore.asked_at().is_some();
         for (early, (asset, side)) in early.iter_mut().zip(self.to_deliver(&new)).filter(|_| has_waited) {
             if let Some(mut moves) = early_moves(asset).find(cx) {
                 *early = moves.take(entry, side);

@@ -118,9 +118,9 @@ impl Node {
         id: Name,
         resolved: Option<Box<StreamDetails>>,
     ) -> Result<Option<Reply>, Refusal> {
-        self.payments.restore.asked_at = self.oversight.request(id).map(|kept| kept.at);
+        self.payments.restore.serve_as_of(self.oversight.request(id).map(|kept| kept.at));
         let outcome = self.serve_approved(cx, id, resolved);
-        self.payments.restore.asked_at = None;
+        self.payments.restore.serve_as_of(None);
         outcome
     }
 

@@ -52,10 +52,7 @@ impl Node {
     }
 
     pub(super) fn share_exits_with_hubs(&mut self, cx: &mut Context<'_>) {
-        let exits = &mut self.payments.restore.exits;
-        let count = exits.to_tell(cx);
-        let hubs = self.funding.tell_of_exits(cx, count);
-        exits.hear_hubs(cx, hubs);
+        self.payments.restore.share_exits(cx, |cx, count| self.funding.tell_of_exits(cx, count));
     }
 
     /// A maker's lost swaps show only as money that its lanes have gained and lost without a packet. What was merely
@@ -82,7 +79,7 @@ impl Node {
         let mut question = PreparedOrder::from(order.clone());
         (question.purpose, question.is_turned_down, question.is_rejected) =
             (Purpose::Lost, true, is_rejected);
-        self.payments.restore.asked_at = Some(asked_at);
+        self.payments.restore.serve_as_of(Some(asked_at));
         let restore = &self.payments.restore;
         let asks = restore.expects_repeats(cx.now.wall)
             && order.to.address().is_some_and(|to| to.node != self.id || restore.was_asked_before_finish())
@@ -91,7 +88,7 @@ impl Node {
                     payments.pay(cx, host, Ticket::APPROVED, question, None, Duration::ZERO)
                 })
                 .is_ok();
-        self.payments.restore.asked_at = None;
+        self.payments.restore.serve_as_of(None);
         asks
     }
 

@@ -28,7 +28,7 @@ pub(crate) enum Repeat {
     Tried,
 }
 
-/// See [`Exits`](crate::payments::Exits).
+/// See `restore/exits.rs`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ExitCount {
     /// The latest number. `None` until the node has had a backup.

@@ -21,7 +21,7 @@ impl Node {
         if !self.settings.hubs.contains_key(&hub) {
             return self.funding.check_retired(cx, hub, payouts, paid);
         }
-        let asked_at = self.payments.restore.asked_at;
+        let asked_at = self.payments.restore.asked_at();
         self.funding.check_lost(hub, payouts, paid, asked_at)?;
         check_unused(&self.settings, hub)?;
         self.with_funding(cx, |funding, cx, parts| funding.retire(cx, parts, hub, payouts, paid, asked_at));

@@ -337,7 +337,7 @@ impl Node {
             Request::RetireHub { hub, payouts, ref paid } => {
                 let rest = payouts.map(|fate| format!("its other pending payouts end as: {fate:?}"));
                 let details = paid.iter().map(|payout| format!("it has paid {payout:?}")).chain(rest);
-                let ended = self.funding.describe_undecided(hub, self.payments.restore.asked_at);
+                let ended = self.funding.describe_undecided(hub, self.payments.restore.asked_at());
                 let later = (payouts == Some(LostPayouts::Paid))
                     .then(|| "a payout that is ordered later, and never sent, is returned".into());
                 let details = details.chain(ended).chain(later);

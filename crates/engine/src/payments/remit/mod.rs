@@ -3,6 +3,8 @@
 pub mod cover;
 pub mod firm_quotes;
 pub mod inquiries;
+pub mod lost_statuses;
+pub mod missing_remittances;
 pub mod origin;
 pub mod refunds;
 pub mod reminders;

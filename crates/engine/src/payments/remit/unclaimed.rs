@@ -5,9 +5,9 @@ use std::time::Duration;
 use tallow_journal::Context;
 use tallow_wire::{NodeId, WallTime};
 
+use super::lost_statuses::at_hand;
 use crate::payments::Payments;
 use crate::payments::host::Host;
-use crate::payments::restore::lost_statuses::at_hand;
 use crate::types::history::{Activity, Payment, PaymentOutcome};
 use crate::types::request::{Refusal, Reply};
 

@@ -2,6 +2,7 @@
 
 pub mod admission;
 pub mod attempt_log;
+pub mod awaiting_backup;
 pub mod cancel;
 pub mod closings;
 pub mod corridor;
@@ -20,6 +21,7 @@ pub mod probe;
 pub mod progress;
 pub mod queueing;
 pub mod refused_dust;
+pub mod repeats;
 pub mod second_copies;
 pub mod sender;
 pub mod sending;

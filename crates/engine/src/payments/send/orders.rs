@@ -41,43 +41,31 @@ impl Payments {
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         ticket: Ticket,
-        PreparedOrder {
-            order,
-            key,
-            sealing,
-            is_remainder,
-            is_refund,
-            purpose,
-            is_turned_down,
-            is_rejected,
-            ..
-        }: PreparedOrder,
+        prepared: PreparedOrder,
         details: Option<StreamDetails>,
         wait: Duration,
     ) -> Result<(), Refusal> {
-        let until = cx.now.time + wait;
+        let (until, &PreparedOrder { ref order, key, purpose, .. }) = (cx.now.time + wait, &prepared);
         if let Some(sending) = self.sending.get_mut(&key) {
             order.check_repeats(&sending.progress.payment.order)?;
             let waits = sending.waiters.len() < MAX_WAITERS && sending.progress.is_worth_a_wait(purpose);
             let until = if waits { until } else { cx.now.time };
             sending.waiters.push((self.waits.set(until, (key, ticket)), ticket));
-            // Its owner may have cancelled it after asking again.
-            if sending.awaits_repeat(&self.restore) {
-                self.undecided.insert(sending.leave_to_operator(cx));
-            }
+            self.note_repeat(cx, key);
             return Ok(());
         }
         let first = Activity::find(cx, &key);
         let is_key_used = first.is_some();
         if let Some(Activity::Sent(payment)) = first
-            && !self.gives_way(cx, &payment, &order)
+            && !self.gives_way(cx, &payment, order)
         {
             order.check_repeats(&payment.order)?;
             host.parts.gate.reply(cx, ticket, Ok(Reply::Payment(self.with_return(&key, payment))));
             return Ok(());
         }
 
-        let only_asks = self.why_only_ask(&order, purpose, (is_key_used, is_rejected));
+        let permission = self.permission_for(cx, &prepared, is_key_used);
+        let PreparedOrder { order, sealing, is_remainder, is_refund, .. } = prepared;
         self.check_new(cx, host, &order)?;
         // The node's own question about a rejected order has no caller to try again.
         let is_own_question = ticket == Ticket::APPROVED && purpose == Purpose::Lost;
@@ -116,24 +104,9 @@ impl Payments {
         if ticket == Ticket::APPROVED && sending.is_untouched() {
             sending.record(cx);
         }
-        self.allow_for_repeat(cx, host, &mut sending, purpose, is_key_used);
-        if let Some(cause) = only_asks {
-            sending.only_ask(cx, cause);
-            if is_turned_down || !sending.progress.payment.order.only_clears_way(purpose, is_key_used) {
-                self.hold_if_at_home(cx, &mut sending);
-            }
-        } else if self.may_only_ask(cx, &sending.progress.payment.order) {
-            sending.ask_only(cx);
-            self.hold_if_at_home(cx, &mut sending);
-        } else {
-            self.doubt_if_perishable(&mut sending.progress, purpose);
-        }
+        self.follow_permission(cx, host, &mut sending, (permission, purpose));
         if !sending.progress.is_worth_a_wait(purpose) {
             self.cut_waits(cx.now.time, &mut sending);
-        }
-        // Or a restart would find an ordinary payment, and send it.
-        if !sending.is_untouched() && (sending.progress.is_stopped || sending.progress.repeat != Repeat::No) {
-            sending.record(cx);
         }
         self.sealing = sealing.map(|sealing| (key, sealing));
         self.advance(cx, host, key, sending);
@@ -238,13 +211,7 @@ impl Payments {
             sending.recover_outside(cx.now.time);
             self.rejoin(cx.now.time, key, &mut sending, &flights);
             self.take_on(cx, host, key, &mut sending);
-            if sending.is_undecided() {
-                self.undecided.insert(sending.cursor());
-            } else if is_inherited {
-                self.inherit(cx, host, &mut sending);
-            } else {
-                sending.forget_charge(cx.now.time);
-            }
+            self.resume_permission(cx, host, &mut sending, is_inherited);
             let expires = sending.progress.has_packet_out().then_some(sending.packet_expires);
             let look_at = if sending.is_flying() { expires } else { Some(cx.now.time) };
             self.park(key, sending, look_at);
@@ -299,15 +266,10 @@ impl Payments {
         if is_flying && doubt != Doubt::Reserve && !is_repeat {
             return Err(Refusal::Busy("the payment has a bundle in flight"));
         }
-        if doubt == Doubt::Charge && sending.is_made_again_by_charge(self.secrets.home) {
+        if doubt == Doubt::Charge && self.is_charge_a_ruling(sending) {
             return self.decide(cx, host, ticket, Id { bytes: entry }, Ruling::Charge(Paid::default()));
         }
-        if doubt == Doubt::Charge && sending.awaits_word_on_lost_books() {
-            return self.charge_lost(cx, host, entry, Paid::default()).map(Some);
-        }
-        if sending.progress.is_undecided_at_home() {
-            self.wake(cx.now.time, entry);
-        }
+        self.wake_if_undecided(cx.now.time, entry);
         let mut sending = self.sending.remove(&entry).expect("just found");
         self.doubt_if_undecided(&mut sending);
         if !sending.is_closing(cx.now.time) {
@@ -475,7 +437,7 @@ impl Payments {
         }
         self.let_go(cx, host, key, &mut sending);
         if sending.progress.is_found_exit(host.parts.id) {
-            self.restore.exits.note_found(cx);
+            self.restore.note_found_exit(cx);
         }
         if let Some(recall) = &sending.progress.recall {
             let spent = sending.progress.payment.sent + host.switch.claims.of(&key).total();

@@ -241,14 +241,8 @@ impl Payments {
                 sending.record(cx);
             }
         }
-        // The lost books may have paid it, so it neither goes on nor fails until the operator has looked.
-        if sending.is_undecided() {
-            return self.park(key, sending, None);
-        }
-        if sending.progress.outside.is_some() && cx.journal.is_restoring()
-            || sending.awaits_repeat(&self.restore)
-        {
-            return self.park(key, sending, Some(now + MAX_PAUSE));
+        if let Some(look_at) = self.awaits_operator(cx, &sending) {
+            return self.park(key, sending, look_at);
         }
         match self.review_hubs(cx, host, &mut sending) {
             Some(OutageDecision::Waits(until)) => {
@@ -290,7 +284,7 @@ impl Payments {
             let ends_at = Some(sending.give_up_at).filter(|at| now < *at);
             return self.park(key, sending, ends_at);
         }
-        if let Some(pause) = sending.awaits_backup(cx, &mut self.restore.exits) {
+        if let Some(pause) = sending.awaits_backup(cx, &mut self.restore) {
             if sending.awaits_dead_store() {
                 self.cut_waits(now, &mut sending);
             }

@@ -1,6 +1,6 @@
 //! The tries of one refund, return or row of a file. Each has a key of its own, and a restore can lose their count.
 //!
-//! So during a restore, and while one may be [missing](crate::payments::Exits), a try only asks what had arrived under its key.
+//! So during a restore, and while one may be missing, a try only asks what had arrived under its key.
 //! For a repeat that skips a try, the receiver remembers the latest try that brought money, and closes the earlier ones.
 
 use data_encoding::HEXLOWER;
@@ -52,37 +52,6 @@ impl Payments {
             return Err(Refusal::Invalid("lost is for a restore, and the day after it".into()));
         }
         Ok(())
-    }
-
-    /// For an order that may send nothing: its failure, if nothing had arrived.
-    pub(super) fn why_only_ask(
-        &self,
-        order: &Order,
-        purpose: Purpose,
-        (is_key_used, is_rejected): (bool, bool),
-    ) -> Option<&'static str> {
-        // Until then a repeat goes on from this try to the later ones.
-        if is_rejected && !self.restore.may_pay_twice() {
-            return Some(REJECTED);
-        }
-        if is_key_used || purpose == Purpose::Lost {
-            return Some(if is_key_used { UNFOUND_AGAIN } else { UNFOUND });
-        }
-        if !self.restore.may_pay_twice() {
-            return None;
-        }
-        let (is_row, is_early) = (purpose == Purpose::Row, self.restore.was_asked_before_finish());
-        let is_barred = match order.to.address() {
-            // It may have failed or been refused for a cause that is gone, and then been corrected or paid otherwise.
-            Some(_) if is_row => true,
-            // A refund has only one amount, so in its turn it ends as it did. Later, a missing exit may be its retry.
-            Some(to) if to.node == self.secrets.home => {
-                order.is_refund_by_swap() || order.may_be_try(purpose) && !is_early
-            }
-            Some(_) => order.is_way_back() || order.may_be_try(purpose) && self.restore.may_lack_exits(),
-            None => is_row && is_early,
-        };
-        is_barred.then_some(UNFOUND)
     }
 
     /// For a try that has arrived. One from this node may have been paid out, perhaps under another id, by books that
@@ -150,16 +119,6 @@ impl Order {
             || self.place_in_series(false).1 > 1
     }
 
-    fn is_refund_by_swap(&self) -> bool {
-        self.is_way_back() && self.to.address().is_some_and(|to| to.method != self.from)
-    }
-
-    /// For one that only asks: whether its failure merely leads to the next try, which then stands for it. The command
-    /// puts such questions under keys that nobody may have used.
-    pub(super) fn only_clears_way(&self, purpose: Purpose, is_key_used: bool) -> bool {
-        self.is_refund_by_swap() || purpose == Purpose::Lost && (is_key_used || self.may_be_try(purpose))
-    }
-
     /// Any payment may be a row's first try.
     fn place_in_series(&self, is_recall: bool) -> (&str, u32) {
         let TryKey { stem, number } = if is_recall || self.is_way_back() {
@@ -176,7 +135,7 @@ impl Progress {
         self.payment.order.place_in_series(self.recall.is_some())
     }
 
-    /// See [`Exits`](crate::payments::Exits). A remittance's sender knows how much of it has come back.
+    /// See `restore/exits.rs`. A remittance's sender knows how much of it has come back.
     pub(in crate::payments) fn is_exit(&self) -> bool {
         self.outside.is_some() || self.recall.is_none() && self.place_in_series().1 > 1
     }

@@ -10,7 +10,7 @@ use crate::store::{ExitCount, Record, Search};
 /// So is a return. A hub has its number before it leaves, or else the store has its key.
 /// Until restored books have found as many as the hubs have counted, nothing goes by itself that could repeat one.
 #[derive(Debug, Default)]
-pub(crate) struct Exits {
+pub(super) struct Exits {
     state: ExitCount,
     /// The highest number that the hubs are to hear.
     to_tell: u32,
@@ -38,8 +38,7 @@ impl Exits {
         self.write(cx, ExitCount { search: self.state.search.map(change), ..self.state });
     }
 
-    /// `None` if the node has never had a backup, since no restore would rely on the count.
-    pub(super) fn next_number(&mut self, cx: &mut Context<'_>) -> Option<u32> {
+    pub fn next_number(&mut self, cx: &mut Context<'_>) -> Option<u32> {
         let last = Some(self.last(cx)?.saturating_add(1));
         self.write(cx, ExitCount { last, ..self.state });
         last
@@ -53,7 +52,7 @@ impl Exits {
         self.last(cx).map(|_| self.to_tell)
     }
 
-    pub(super) fn tell_hubs(&mut self, number: u32) -> BackedUp {
+    pub fn tell_hubs(&mut self, number: u32) -> BackedUp {
         self.to_tell = self.to_tell.max(number);
         match self.hubs {
             ExitsAtHubs { kept, .. } if kept >= number => BackedUp::Yes,
@@ -62,7 +61,7 @@ impl Exits {
         }
     }
 
-    pub(super) fn begin_search(&mut self, cx: &mut Context<'_>, is_counted: bool) {
+    pub fn begin_search(&mut self, cx: &mut Context<'_>, is_counted: bool) {
         let known = self.state.last.unwrap_or(0);
         let is_counted = is_counted && known < u32::MAX && !self.may_be_missing(None);
         let search = Search { found: known, shown: known, is_counted, ended_at: None };
@@ -88,13 +87,12 @@ impl Exits {
         self.write(cx, ExitCount { last, search });
     }
 
-    /// One that only the lost books had has been booked.
-    pub(in crate::payments) fn note_found(&mut self, cx: &mut Context<'_>) {
+    pub fn note_found(&mut self, cx: &mut Context<'_>) {
         self.amend(cx, |it| Search { found: it.found.saturating_add(1), ..it });
     }
 
     /// By the operator's word. A hub that shows more later opens it again.
-    pub(super) fn end_search(&mut self, cx: &mut Context<'_>) {
+    pub fn end_search(&mut self, cx: &mut Context<'_>) {
         let now = Some(cx.now.wall);
         self.amend(cx, |it| Search {
             found: it.shown,
@@ -105,12 +103,12 @@ impl Exits {
     }
 
     /// Now, or when a request was made that has waited for approval since.
-    pub(super) fn may_be_missing(&self, asked_at: Option<WallTime>) -> bool {
+    pub fn may_be_missing(&self, asked_at: Option<WallTime>) -> bool {
         let search = self.state.search;
         search.is_some_and(|it| it.ended_at.is_none_or(|end| asked_at.is_some_and(|at| at <= end)))
     }
 
-    pub(super) fn problem(&self) -> Option<String> {
+    pub fn problem(&self) -> Option<String> {
         let search = self.state.search.filter(|it| it.ended_at.is_none())?;
         let how_many = match search.shown.saturating_sub(search.found) {
             _ if !search.is_counted => "nobody knows how many".into(),

@@ -1,13 +1,13 @@
 //! Payments to outside receivers that are asked for while a restore may have lost their keys.
 //!
 //! Each may repeat one that the lost books paid, and its receiver cannot be asked. It neither goes nor fails until the
-//! operator says which it is. Some [payments to this node](super::lost_at_home) are listed with them.
+//! operator says which it is. Some [payments to this node](super::at_home) are listed with them.
 
 use std::ops::Bound::{Excluded, Unbounded};
 
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
-use tallow_wire::NodeId;
+use tallow_wire::{NodeId, Time};
 
 use crate::accounts::Free;
 use crate::business::Id;
@@ -29,8 +29,11 @@ impl Payments {
 
     /// Whether a new order to an outside receiver may repeat one that the lost books paid.
     pub(crate) fn may_repeat_outside(&self, cx: &mut Context<'_>, order: &Order) -> bool {
-        self.restore.may_pay_twice()
-            || self.doubt_of(order).is_some_and(|row| Memo::<bool>::new(row).find(cx).is_some())
+        self.restore.may_pay_twice() || self.is_key_doubted(cx, order)
+    }
+
+    pub(super) fn is_key_doubted(&self, cx: &mut Context<'_>, order: &Order) -> bool {
+        self.doubt_of(order).is_some_and(|row| Memo::<bool>::new(row).find(cx).is_some())
     }
 
     /// For a new order that is refused for lack of money. That may be a payroll's which waits for the operator's word,
@@ -99,7 +102,7 @@ impl Payments {
             sending.let_pay(host);
             // The operator's word is that a cancellation came too late.
             (sending.progress.repeat, sending.progress.payment.cancelled) = (Repeat::Undecided, false);
-            self.restore.exits.note_found(cx);
+            self.restore.note_found_exit(cx);
         }
         if sending.progress.is_undecided_at_home() {
             self.decide_at_home(cx, (id.bytes, ticket), ruling)?;
@@ -129,6 +132,18 @@ impl Payments {
         sending.record(cx);
         self.wake(cx.now.time, id.bytes);
         self.find(cx, account, &key).map(Some)
+    }
+
+    /// Whether the operator's charge of this payment is a word on what the lost books had paid.
+    pub(in crate::payments) fn is_charge_a_ruling(&self, sending: &Sending) -> bool {
+        sending.is_made_again_by_charge(self.secrets.home) || sending.awaits_word_on_lost_books()
+    }
+
+    /// For one that is being abandoned. No timer of its own would end it.
+    pub(in crate::payments) fn wake_if_undecided(&mut self, now: Time, key: EntryKey) {
+        if self.sending[&key].progress.is_undecided_at_home() {
+            self.wake(now, key);
+        }
     }
 
     /// An outside one that is abandoned instead has all of its amount in doubt, unless its receipt was lost too.

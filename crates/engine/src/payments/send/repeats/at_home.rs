@@ -10,7 +10,6 @@ use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Method, Name, Signed, Total};
 use tallow_wire::{NodeId, Time, WallTime};
 
-use super::state::RestoreState;
 use crate::accounts::Free;
 use crate::business::{FirmQuote, QuoteId};
 use crate::frame::Rejection;
@@ -23,11 +22,12 @@ use crate::payments::remit::seals::QUOTE_EXPIRED;
 use crate::payments::send::orders::CHARGE_WAIT;
 use crate::payments::send::sending::Sending;
 use crate::payments::{Payments, Progress, TryKey};
+use crate::restore::RestoreState;
 use crate::store::{Memo, Needs, Repeat, entry_key};
 use crate::switch::Outcome;
 use crate::types::failure::{Failure, INHERITED};
 use crate::types::history::{OWN_ACCOUNT, Payment, Receipt};
-use crate::types::order::{Minimum, Order, Purpose};
+use crate::types::order::{Minimum, Order};
 use crate::types::request::{Paid, PendingCursor, Refusal, Ruling, Ticket};
 
 impl Payments {
@@ -67,23 +67,10 @@ impl Payments {
         if is_new { Err(Refusal::Invalid(cause.into())) } else { Ok(()) }
     }
 
-    /// For a new payment that only asks. To ask this node would only use up its key.
-    pub(in crate::payments) fn hold_if_at_home(&mut self, cx: &mut Context<'_>, sending: &mut Sending) {
-        if sending.progress.payment.order.goes_to(self.secrets.home) {
+    /// Its owner has asked for a pending payment again, and may have cancelled it after that.
+    pub(in crate::payments) fn note_repeat(&mut self, cx: &mut Context<'_>, key: EntryKey) {
+        if let Some(sending) = self.sending.get_mut(&key).filter(|it| it.awaits_repeat(&self.restore)) {
             self.undecided.insert(sending.leave_to_operator(cx));
-        }
-    }
-
-    /// For a new payment that is sent. The lost books may have made it at a price that is gone, or before its invoice expired.
-    pub(in crate::payments) fn doubt_if_perishable(&self, progress: &mut Progress, purpose: Purpose) {
-        let order = &progress.payment.order;
-        let is_perishable = order.invoice.is_some() || progress.is_swap() && !order.may_be_try(purpose);
-        if self.restore.was_asked_before_finish()
-            && progress.repeat == Repeat::No
-            && is_perishable
-            && order.goes_to(self.secrets.home)
-        {
-            progress.repeat = Repeat::Tried;
         }
     }
 

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallow_journal::{Context, EntryKey, Urgency};
+use tallow_journal::{BackedUp, Context, EntryKey, Urgency};
 use tallow_wire::{PublicKey, WallTime};
 
+use super::exits::Exits;
 use crate::business::{Invoice, RemittanceState};
-use crate::payments::Exits;
+use crate::funding::ExitsAtHubs;
 use crate::store::{Record, Restore};
 use crate::types::refusal::Refusal;
 
@@ -25,9 +26,9 @@ pub(crate) struct RestoreState {
     takers: BTreeMap<EntryKey, Vec<String>>,
     /// Those of them that came from this node, and are to go back after the finish: as what, and with which reason.
     asked_back: BTreeMap<EntryKey, (RemittanceState, String)>,
-    pub exits: Exits,
+    exits: Exits,
     /// While a request that has waited for approval is carried out: when it was made.
-    pub asked_at: Option<WallTime>,
+    asked_at: Option<WallTime>,
 }
 
 impl RestoreState {
@@ -102,6 +103,41 @@ impl RestoreState {
         }
         self.exits.end_search(cx);
         Ok(())
+    }
+
+    /// `None` if the node has never had a backup, since no restore would rely on the count.
+    pub fn number_exit(&mut self, cx: &mut Context<'_>) -> Option<u32> {
+        self.exits.next_number(cx)
+    }
+
+    /// Returns whether a hub has that number yet.
+    pub fn tell_hubs_of_exit(&mut self, number: u32) -> BackedUp {
+        self.exits.tell_hubs(number)
+    }
+
+    /// `tell` gives the hubs the count of exits, and returns what they have said of it.
+    pub fn share_exits(
+        &mut self,
+        cx: &mut Context<'_>,
+        tell: impl FnOnce(&mut Context<'_>, Option<u32>) -> ExitsAtHubs,
+    ) {
+        let hubs = tell(cx, self.exits.to_tell(cx));
+        self.exits.hear_hubs(cx, hubs);
+    }
+
+    /// One that only the lost books had has been booked.
+    pub fn note_found_exit(&mut self, cx: &mut Context<'_>) {
+        self.exits.note_found(cx);
+    }
+
+    /// Before a request that has waited for approval is carried out, and with `None` afterwards.
+    pub fn serve_as_of(&mut self, asked_at: Option<WallTime>) {
+        self.asked_at = asked_at;
+    }
+
+    /// `None` unless the request that is being served has waited for approval.
+    pub fn asked_at(&self) -> Option<WallTime> {
+        self.asked_at
     }
 
     pub fn problem(&self) -> Option<String> {

@@ -39,7 +39,7 @@ impl Payments {
 
         let mut sending = self.sending.remove(&entry).expect("just found");
         if self.undecided.remove(&sending.cursor()) {
-            self.restore.exits.note_found(cx);
+            self.restore.note_found_exit(cx);
         }
         sending.progress = progress;
         self.charge_doubt(cx, host, &mut sending);
