@@ -309,7 +309,7 @@ PATCHES = [
         """if !crate::broken("forget-duplicates-over-a-restart") { $0 }""",
     ),
     (
-        "funding/hub_account/mod.rs",
+        "credit/orders.rs",
         "let earned = books[id].capturable().round_to(self.decimals, Round::Down);",
         """$0
         let earned = if crate::broken("capture-unearned") { counters.hold_in.credit() } else { earned };
@@ -409,16 +409,16 @@ PATCHES = [
         """if posting.to.is_none() && tallow_wire::broken("hub-sweeps-more-than-it-says") { posting.amount.0 /= 2; }
         $0""",
     ),
-    ("funding/hub_account/mod.rs", "assert!(most.is_none_or(", "assert!(true || most.is_none_or("),
+    ("credit/orders.rs", "assert!(most.is_none_or(", "assert!(true || most.is_none_or("),
     (
-        "funding/hub_account/capital.rs",
+        "credit/capital.rs",
         "row.want = want.round_to(self.decimals, Round::Down);",
         """let unlimited = crate::broken("fund-over-the-limit") || crate::broken("top-up-by-captured");
         let want = if unlimited { lane.room() } else { want };
         $0""",
     ),
     (
-        "funding/hub_account/capital.rs",
+        "credit/capital.rs",
         "let capital = self.capital.unwrap_or(Total::MAX);",
         """$0
         let mut spare = Total::ZERO;

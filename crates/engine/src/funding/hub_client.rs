@@ -20,12 +20,13 @@ pub use self::exits::ExitsAtHubs;
 use super::connection::{Channel, HubConnection, NUDGE_ID};
 use super::crumbs::Crumbs;
 use super::deposits::Deposits;
-use super::hub_account::{CAPTURE_AFTER, HubAccount};
+use super::hub_account::HubAccount;
 use super::outbox::NoRoom;
 use super::rollback::ForkSearch;
 use super::trail::Trail;
 use super::{OwnLine, Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
+use crate::credit::CAPTURE_AFTER;
 use crate::store::HubProgress;
 use crate::store::Needs;
 use crate::types::event::Event;
@@ -205,8 +206,8 @@ impl HubClient {
         });
         account.outbox.again.is_known_to_hub = self.takes_repeats;
         work(account);
-        self.due = earliest([self.due, account.due()]);
-        if account.take_urgency() {
+        self.due = earliest([self.due, account.credit.due()]);
+        if account.credit.take_urgency() {
             self.next_batch = self.last_batch + URGENT_PACE;
         }
     }
@@ -242,7 +243,7 @@ impl HubClient {
         self.connection.iter_mut().for_each(HubConnection::suspect);
         let mut may_take_floors = false;
         self.with_account(lane.method, |account| {
-            may_take_floors = account.on_shortfall(now, lane, shortfall)
+            may_take_floors = account.credit.on_shortfall(now, lane, shortfall)
         });
         may_take_floors
     }
@@ -250,7 +251,7 @@ impl HubClient {
     pub fn review(&mut self, now: Time, id: LaneId, parts: &mut Parts<'_>) {
         let mut known = true;
         self.with_account(parts.books[id].method, |account| {
-            known = account.usage(id).is_some();
+            known = account.credit.knows(id);
             account.review(now, id, parts);
         });
         self.subscribed &= known; // The peer may have funded its hold before the lane was added here.
@@ -432,7 +433,7 @@ impl HubClient {
         }
         // A hub keeps one connection for each key, so no order that was sent on an earlier one can still reach it.
         if is_about_holds && self.knows_all_holds() {
-            let lanes = self.accounts.values().flat_map(HubAccount::lanes);
+            let lanes = self.accounts.values().flat_map(|account| account.credit.lanes());
             lanes.for_each(|id| parts.books.forget_orders(cx, id));
         }
         Ok(())
@@ -495,7 +496,7 @@ impl HubClient {
         self.with_each_account(|_| {});
         for (asset, account) in &mut self.accounts {
             match subscription.decimals.get(asset) {
-                Some(decimals) => account.decimals = *decimals,
+                Some(decimals) => account.credit.decimals = *decimals,
                 None => {
                     tracing::warn!(%hub, %asset, "the hub does not keep this asset, so its lanes stay empty")
                 }
@@ -604,7 +605,7 @@ impl HubClient {
         let lane = peer.and_then(|peer| parts.books.find(peer, method));
         let mut has_paid = false;
         self.with_account(method, |account| match (order, order.movement(), lane) {
-            (Order::Fund { .. }, _, Some(lane)) => account.topped_up(now, lane, lasting.is_some()),
+            (Order::Fund { .. }, _, Some(lane)) => account.credit.topped_up(now, lane, lasting.is_some()),
             (_, Some((key, _)), _) => {
                 let paid = account.outbox.answered(cx, parts, key, outcome);
                 has_paid = paid > Total::ZERO;
@@ -623,9 +624,9 @@ impl HubClient {
     pub fn forget_plans(&mut self, now: Time, parts: &mut Parts<'_>) {
         self.planned.clear();
         for account in self.accounts.values_mut() {
-            account.lanes().for_each(|id| parts.books.touch(id));
+            account.credit.lanes().for_each(|id| parts.books.touch(id));
             account.reconsider(now);
-            self.due = earliest([self.due, account.due()]);
+            self.due = earliest([self.due, account.credit.due()]);
         }
     }
 
@@ -655,7 +656,7 @@ impl HubClient {
         }
         if self.next_foretelling_at().is_some_and(|at| at <= cx.now.time) {
             self.foretold_at = cx.now.time;
-            self.accounts.values_mut().for_each(|account| account.foretell_captures(parts.books));
+            self.accounts.values_mut().for_each(|account| account.credit.foretell_captures(parts.books));
         }
         self.accounts.values_mut().for_each(HubAccount::tell_loss);
         if let Some(connection) = &mut self.connection {
@@ -691,7 +692,7 @@ impl HubClient {
 
     /// A payer that hears its hub clears its doubts if it sees no capture, so it must hear of one that is held up.
     fn next_foretelling_at(&self) -> Option<Time> {
-        let due = self.due.filter(|_| self.accounts.values().any(|account| account.has_untold));
+        let due = self.due.filter(|_| self.accounts.values().any(|account| account.credit.has_untold()));
         due.map(|due| due.max(self.next_batch).max(self.foretold_at) + CAPTURE_AFTER)
     }
 
@@ -753,9 +754,9 @@ impl HubClient {
     fn plan(&mut self, cx: &mut Context<'_>, identity: Identity, parts: &mut Parts<'_>) {
         let (mut orders, is_current) = (Vec::new(), self.is_current());
         for account in self.accounts.values_mut() {
-            if account.due().is_some_and(|due| due <= cx.now.time + PACE) {
+            if account.credit.due().is_some_and(|due| due <= cx.now.time + PACE) {
                 if is_current {
-                    account.outbox.return_fractions(cx, parts, account.decimals);
+                    account.outbox.return_fractions(cx, parts, account.credit.decimals);
                     account.return_withdrawals(cx, parts);
                 }
                 account.outbox.drop_lost_refunds(cx, parts, &self.trail);
@@ -765,7 +766,7 @@ impl HubClient {
         // No number of payouts in one asset holds up the lanes in another.
         orders.sort_by_key(|order| order.movement().is_some());
         self.planned = orders.into();
-        self.due = earliest(self.accounts.values().map(HubAccount::due));
+        self.due = earliest(self.accounts.values().map(|account| account.credit.due()));
         (self.last_batch, self.next_batch) = (cx.now.time, cx.now.time + PACE);
     }
 }

@@ -13,11 +13,11 @@ impl HubAccount {
     pub(super) fn uncovered(&self, lane: &Lane) -> [Total; 2] {
         let Counters { owed, earned, hold_out, hold_in, .. } = *lane.counters();
         [owed.saturating_sub(hold_out.credit()), earned.saturating_sub(hold_in.credit())]
-            .map(|sum| if sum == Total::ZERO { sum } else { sum.round_to(self.decimals, Round::Down) })
+            .map(|sum| if sum == Total::ZERO { sum } else { sum.round_to(self.credit.decimals, Round::Down) })
     }
 
     pub(super) fn due_from_lanes(&self, books: &Books) -> Total {
-        let lanes = self.lanes().filter(|_| self.may_have_uncovered_lanes);
+        let lanes = self.credit.lanes().filter(|_| self.may_have_uncovered_lanes);
         let net =
             lanes.map(|id| self.uncovered(&books[id])).map(|[owed, earned]| (Signed::from(earned) - owed).0);
         Total(net.sum::<i128>().max(0).cast_unsigned())
@@ -42,7 +42,7 @@ impl HubAccount {
 
     pub fn list_arrears(&mut self, own: PublicKey, parts: &Parts<'_>, orders: &mut Vec<Order>) {
         let (asset, before) = (self.method.asset(), orders.len());
-        for lane in self.lanes().map(|id| &parts.books[id]) {
+        for lane in self.credit.lanes().map(|id| &parts.books[id]) {
             let ([owed, earned], Counters { hold_out, hold_in, .. }) =
                 (self.uncovered(lane), lane.counters());
             if owed > Total::ZERO {

@@ -33,7 +33,8 @@ pub struct Holds {
 
 impl HubAccount {
     pub fn holds(&self, books: &Books) -> Holds {
-        let (mut holds, movable) = (Holds::default(), |it: Total| it.round_to(self.decimals, Round::Down));
+        let (mut holds, movable) =
+            (Holds::default(), |it: Total| it.round_to(self.credit.decimals, Round::Down));
         for lane in books.in_method(self.method) {
             let prepaid = lane.exposure().saturating_sub(lane.stranded());
             let capturable = movable(lane.uncaptured());

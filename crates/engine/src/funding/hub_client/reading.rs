@@ -253,7 +253,7 @@ impl HubClient {
             self.own_money.extend((own_money != 0).then_some(line));
             if is_counting {
                 account.reconsider(cx.now.time);
-                self.due = earliest([self.due, account.due()]);
+                self.due = earliest([self.due, account.credit.due()]);
             }
         }
     }

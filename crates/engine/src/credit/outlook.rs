@@ -3,9 +3,9 @@
 use tallow_money::{Round, Total};
 use tallow_wire::Time;
 
-use super::HubAccount;
+use super::usage::{Usage, largest_packet};
+use super::{Credit, Funds};
 use crate::books::{Books, Lane};
-use crate::credit::usage::{Usage, largest_packet};
 
 pub(super) struct Outlook<'a> {
     pub now: Time,
@@ -48,7 +48,7 @@ impl Outlook<'_> {
     }
 }
 
-impl HubAccount {
+impl Credit {
     pub(super) fn large_packet(&self, lane: &Lane) -> Total {
         self.sizes.within(largest_packet(lane))
     }
@@ -57,15 +57,14 @@ impl HubAccount {
         &mut self,
         now: Time,
         books: &'a Books,
-        money: Total,
-        to_pay: Total,
+        Funds { balance, spare, to_pay, .. }: Funds,
     ) -> Outlook<'a> {
-        let stock = money + self.lanes().map(|id| books[id].exposure()).sum::<Total>();
+        let stock = spare + self.lanes().map(|id| books[id].exposure()).sum::<Total>();
         let expected = self.supply.income(now);
         let for_payouts = to_pay.saturating_sub(expected).round_to(self.decimals, Round::Up);
         let sum = stock.saturating_sub(for_payouts);
         let has_shrunk = self.supply.has_shrunk(now, stock + self.uncaptured);
-        let is_draining = has_shrunk || for_payouts > Total::ZERO || !self.pays_its_way();
+        let is_draining = has_shrunk || for_payouts > Total::ZERO || !self.pays_its_way(balance);
 
         let agreed = || self.lanes.iter().filter(|(id, _)| books[**id].agreed);
         let packets_go_round = agreed().map(|(id, _)| self.large_packet(&books[*id])).sum::<Total>() <= sum;

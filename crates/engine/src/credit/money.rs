@@ -6,13 +6,11 @@ use std::time::Duration;
 use tallow_money::{Round, Total};
 use tallow_wire::Time;
 
-use super::{HubAccount, Row};
-use crate::books::LaneId;
-use crate::credit::allocator::Allocator;
-use crate::credit::savings::Savings;
-use crate::credit::usage::RELEASE_WITHIN;
-use crate::funding::Parts;
-use crate::funding::outbox::Payable;
+use super::allocator::Allocator;
+use super::savings::Savings;
+use super::usage::RELEASE_WITHIN;
+use super::{Credit, Funds, Row};
+use crate::books::{Books, LaneId};
 use crate::types::event::Event;
 
 /// How often the operator is told of a shortage.
@@ -39,6 +37,8 @@ pub(super) struct Purse {
     pub returned: Total,
     /// What payouts still claim.
     pub payouts: Total,
+    /// What they have been given.
+    pub set_aside: Total,
     /// What was needed and could not be given.
     lacking: Total,
 }
@@ -54,25 +54,26 @@ impl Purse {
     }
 }
 
-impl HubAccount {
+impl Credit {
+    /// Returns what it has set aside for payouts.
     pub(super) fn grant(
         &mut self,
         now: Time,
         rows: &mut [Row],
-        payable: &Payable,
-        parts: &mut Parts<'_>,
-    ) -> Option<Shortage> {
+        funds: Funds,
+        books: &Books,
+        events: &mut Vec<Event>,
+    ) -> (Total, Option<Shortage>) {
         let decimals = self.decimals;
-        let mut money = self.outbox.spare(payable, self.balance.available);
-        let [to_pay, payouts] = self.outbox.wants(payable).map(|want| want.round_to(decimals, Round::Up));
+        let Funds { balance, spare: mut money, to_pay, payouts, beyond_reach } = funds;
         let top_ups = rows.iter().map(|row| row.want).sum::<Total>();
         let was_short = mem::replace(&mut self.short, payouts + top_ups > money);
-        if (self.short || payable.beyond_reach > Total::ZERO) && now >= self.next_reminder {
+        if (self.short || beyond_reach > Total::ZERO) && now >= self.next_reminder {
             self.next_reminder = now + REMIND_EVERY;
-            parts.events.push(Event::AccountShort {
+            events.push(Event::AccountShort {
                 method: self.method,
-                balance: self.balance.available,
-                wanted: to_pay + payable.beyond_reach + top_ups,
+                balance: balance.unwrap_or_default(),
+                wanted: to_pay + beyond_reach + top_ups,
             });
         }
         if !self.short {
@@ -82,25 +83,24 @@ impl HubAccount {
             }
             self.returned = Total::ZERO;
             self.supply.note_plenty();
-            self.outbox.set_aside(payouts);
             rows.iter_mut().for_each(|row| row.grant = row.want);
-            return None;
+            return (payouts, None);
         }
 
         if !was_short {
             self.lanes.values_mut().for_each(|usage| (usage.had, usage.part_of_income) = Default::default());
         }
-        let outlook = self.outlook(now, parts.books, money, to_pay);
+        let outlook = self.outlook(now, books, funds);
         for (row, usage) in rows.iter().zip(self.lanes.values_mut()) {
             usage.savings.sum = usage.savings.sum.min(row.want).min(money.round_to(decimals, Round::Down));
             money -= usage.savings.sum;
         }
         let returned = self.returned.min(money).round_to(decimals, Round::Down);
-        let mut purse = Purse { money, returned, payouts, lacking: Total::ZERO };
+        let mut purse = Purse { money, returned, payouts, set_aside: Total::ZERO, lacking: Total::ZERO };
 
         // What peers gave back goes to those for whom it was asked. Payouts come first, then the node's own customers.
         let paid = purse.take(outlook.for_payouts, returned);
-        self.outbox.set_aside(paid);
+        purse.set_aside += paid;
         purse.payouts = payouts.saturating_sub(paid);
         let levels = self.lend(&outlook, rows, &mut purse);
         rows.iter_mut().for_each(|row| row.has_borrowed = row.grant > Total::ZERO);
@@ -118,6 +118,6 @@ impl HubAccount {
         if outlook.expected > Total::ZERO {
             self.wake(now + RELEASE_WITHIN);
         }
-        Some(Shortage { lacking: purse.lacking, levels, is_draining: outlook.is_draining })
+        (purse.set_aside, Some(Shortage { lacking: purse.lacking, levels, is_draining: outlook.is_draining }))
     }
 }

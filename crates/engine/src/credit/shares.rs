@@ -3,12 +3,12 @@
 use tallow_money::{Round, Total};
 use tallow_wire::{Time, earliest};
 
+use super::allocator::Claim;
 use super::money::{Claimant, Purse};
 use super::outlook::Outlook;
-use super::{HubAccount, Row};
+use super::usage::Usage;
+use super::{Credit, Row};
 use crate::books::Books;
-use crate::credit::allocator::Claim;
-use crate::credit::usage::Usage;
 
 pub(super) struct Shared {
     /// Of all the lanes that claimed.
@@ -16,7 +16,7 @@ pub(super) struct Shared {
     pub is_all_met: bool,
 }
 
-impl HubAccount {
+impl Credit {
     /// Payouts weigh as much as all the lanes together, so neither can starve the other. The lanes' half repays
     /// lenders before it gives any lane new money.
     pub(super) fn share(&mut self, outlook: &Outlook<'_>, rows: &mut [Row], purse: &mut Purse) -> Shared {
@@ -41,7 +41,7 @@ impl HubAccount {
         for (claimant, grant) in grants {
             purse.take(grant, grant);
             match claimant {
-                Claimant::Payouts => self.outbox.set_aside(grant),
+                Claimant::Payouts => purse.set_aside += grant,
                 Claimant::Lane(id) => {
                     rows[rows.binary_search_by_key(&id, |row| row.id).expect("it claimed")].grant += grant;
                 }

@@ -5,18 +5,18 @@
 
 use tallow_money::{Round, Total};
 
+use super::allocator::Claim;
 use super::money::{Claimant, Purse};
 use super::outlook::Outlook;
-use super::{HubAccount, Row};
-use crate::credit::allocator::Claim;
-use crate::credit::targets::{self, Demand, Tier};
-use crate::credit::usage::Usage;
+use super::targets::{self, Demand, Tier};
+use super::usage::Usage;
+use super::{Credit, Row};
 
 /// Advances put a lane ahead of the others by at most one part in this many of what it has had, or of its
 /// part of the income.
 const LEAD_PARTS: u128 = 4;
 
-impl HubAccount {
+impl Credit {
     /// Returns each lane's share of all the money that there is.
     pub(super) fn lend(&mut self, outlook: &Outlook<'_>, rows: &mut [Row], purse: &mut Purse) -> Vec<Total> {
         if outlook.only_shares {

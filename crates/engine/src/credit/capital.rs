@@ -3,12 +3,12 @@
 use tallow_money::{Round, Total};
 use tallow_wire::{Time, earliest};
 
-use super::{FIRST_RETRY, HubAccount, Row, TOP_UP_AFTER, is_low};
+use super::targets::{self, Demand, Tier};
+use super::usage::Usage;
+use super::{Credit, FIRST_RETRY, Row, TOP_UP_AFTER, is_low};
 use crate::books::{Books, Lane, LaneId};
-use crate::credit::targets::{self, Demand, Tier};
-use crate::credit::usage::Usage;
 
-impl HubAccount {
+impl Credit {
     /// Each lane's demand on `sum`. No floor is under `least_floor`.
     pub(super) fn demands(
         &self,
@@ -45,7 +45,7 @@ impl HubAccount {
     }
 
     /// Sets each lane's target, and says how much of the way there the capital lets it go now.
-    pub(super) fn wants(&mut self, now: Time, books: &Books) -> Vec<Row> {
+    pub(super) fn wants(&mut self, now: Time, books: &Books, balance: Total) -> Vec<Row> {
         let all = self.top_up_all_at.take_if(|at| *at <= now).is_some();
         if all {
             let retrying =
@@ -56,7 +56,7 @@ impl HubAccount {
         }
         let capital = self.capital.unwrap_or(Total::MAX);
         let room = self.lanes().map(|id| books[id].room()).sum::<Total>();
-        self.lacks_capital = room.min(capital.saturating_sub(self.committed(books))) > self.balance.available;
+        self.lacks_capital = room.min(capital.saturating_sub(self.committed(books))) > balance;
         let is_tight = self.is_tight();
         let mut demands = self.demands(now, books, capital, |_, _| Total::ZERO);
         let mut targets = targets::divide(capital, &demands);

@@ -8,22 +8,22 @@ use tallow_money::{Round, Total};
 use tallow_wire::earliest;
 
 use super::money::Shortage;
-use super::{HubAccount, Row};
-use crate::books::Lane;
-use crate::credit::usage::RELEASE_WITHIN;
-use crate::funding::Parts;
+use super::usage::RELEASE_WITHIN;
+use super::{Credit, Row};
+use crate::books::{Books, Lane, LaneId};
 
-impl HubAccount {
+impl Credit {
     /// Peers that are not connected are asked for what is `beyond_reach` of the others, so that the books show it.
     pub(super) fn ask_back(
         &mut self,
         cx: &mut Context<'_>,
         rows: &[Row],
-        (shortage, beyond_reach): (Option<Shortage>, Total),
-        parts: &mut Parts<'_>,
-    ) {
+        shortage: Option<Shortage>,
+        beyond_reach: Total,
+        books: &mut Books,
+    ) -> Vec<(LaneId, Total)> {
         let (now, decimals) = (cx.now.time, self.decimals);
-        let over_capital = self.committed(parts.books).saturating_sub(self.capital.unwrap_or(Total::MAX));
+        let over_capital = self.committed(books).saturating_sub(self.capital.unwrap_or(Total::MAX));
         let lacking = over_capital + rows.iter().map(|row| row.lack).sum::<Total>();
         let is_refusing = self.lanes.values().any(|usage| usage.starved);
         // A draining account could never repay what idle lanes lent beyond the need, and they may wake.
@@ -36,17 +36,17 @@ impl HubAccount {
             self.wake(now + RELEASE_WITHIN);
         }
 
-        let mut surpluses = Vec::new();
+        let (mut surpluses, mut asks) = (Vec::new(), Vec::new());
         for ((&id, usage), keep) in self.lanes.iter().zip(keeps) {
             lacking = lacking.saturating_sub(usage.coming_back(now));
             if now >= usage.next_ask() {
-                let surplus = parts.books[id].exposure().saturating_sub(keep.min(usage.target));
+                let surplus = books[id].exposure().saturating_sub(keep.min(usage.target));
                 surpluses.push((usage.is_idle(now), surplus, id));
             }
         }
         surpluses.sort_unstable_by(|a, b| b.cmp(a)); // Idle lanes lend first, since they miss it least.
         for (is_idle, surplus, id) in surpluses {
-            let (lane, usage) = (&parts.books[id], self.lanes.get_mut(&id).expect("it was just listed"));
+            let (lane, usage) = (&books[id], self.lanes.get_mut(&id).expect("it was just listed"));
             // Money is moved by the least that will do, since each lane in use needs its own. Capital is moved whole.
             let is_unused = if self.short { takes_idle_credit && is_idle } else { lacking > Total::ZERO };
             let spare = if is_unused { surplus } else { Total::ZERO };
@@ -62,15 +62,17 @@ impl HubAccount {
             if lane.agreed {
                 lacking = lacking.saturating_sub(amount);
             }
-            parts.ask_release.push((id, lane.counters().hold_out.released + amount));
+            asks.push((id, lane.counters().hold_out.released + amount));
             if usage.ask_back(now, amount) {
-                parts.books.note_withheld(cx, id, amount);
+                books.note_withheld(cx, id, amount);
             }
         }
-        let owing = self.lanes.iter().filter(|(id, usage)| {
-            now < usage.next_ask() || overdue(&parts.books[**id]) >= Total::unit(decimals)
-        });
+        let owing = self
+            .lanes
+            .iter()
+            .filter(|(id, usage)| now < usage.next_ask() || overdue(&books[**id]) >= Total::unit(decimals));
         self.due = earliest([self.due, owing.map(|(_, usage)| usage.next_ask()).min()]);
+        asks
     }
 }
 
