@@ -76,6 +76,12 @@ impl<T: Ord + Copy> LazySet<T> {
         &self.sorted
     }
 
+    /// All of them, in no order.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        let unsorted = self.unsorted.iter().zip(&self.is_waiting).filter(|(_, is_waiting)| **is_waiting);
+        self.sorted.iter().chain(unsorted.map(|(item, _)| item))
+    }
+
     pub fn pop_sorted(&mut self) -> Option<T> {
         self.sorted.pop_first()
     }

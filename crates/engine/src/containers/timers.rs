@@ -63,6 +63,12 @@ pub(crate) struct LazyTimers<K, const AHEAD_MS: u64 = 50> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timer(Time, Spot);
 
+impl Timer {
+    pub fn at(self) -> Time {
+        self.0
+    }
+}
+
 impl<K, const AHEAD_MS: u64> Default for LazyTimers<K, AHEAD_MS> {
     fn default() -> Self {
         Self { set: LazySet::default(), sorted_until: Time(0), sort_at: None }
@@ -106,6 +112,11 @@ impl<K: Ord + Copy, const AHEAD_MS: u64> LazyTimers<K, AHEAD_MS> {
         }
         self.next().filter(|at| *at <= now)?;
         self.set.pop_sorted().map(|(_, key)| key)
+    }
+
+    /// Those that have neither fired nor been cancelled, in no order.
+    pub fn iter(&self) -> impl Iterator<Item = (Time, K)> {
+        self.set.iter().copied()
     }
 
     #[cfg(test)]

@@ -90,6 +90,10 @@ impl Corridor {
         }
     }
 
+    pub fn under_way(&self) -> u32 {
+        self.under_way
+    }
+
     pub fn enter(&mut self) {
         self.under_way += 1;
     }

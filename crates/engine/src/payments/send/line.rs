@@ -10,6 +10,8 @@ use tallow_journal::EntryKey;
 use tallow_money::{Name, Total};
 use tallow_wire::Time;
 
+use crate::recount::{Checked, agree};
+
 /// A queue that lasts this long is a backlog. A shorter one is a hiccup, and refuses nothing.
 pub(super) const MAX_DELAY: Duration = Duration::from_millis(500);
 /// A payment that has begun goes before other accounts' for this long. After that it is a stream, and takes its turn.
@@ -104,6 +106,17 @@ impl Line {
         if share.since.is_empty() {
             self.shares.remove(&account);
         }
+    }
+
+    pub fn waiting(&self) -> &BTreeMap<Place, (EntryKey, Name)> {
+        &self.waiting
+    }
+
+    pub fn recount(&self) -> Checked {
+        let kept =
+            self.shares.iter().flat_map(|(account, it)| it.since.keys().map(|number| (*number, *account)));
+        let counted = self.waiting.iter().map(|(place, (_, account))| (place.number, *account));
+        agree(format_args!("each account's part of a line"), BTreeMap::from_iter(kept), counted.collect())
     }
 
     pub fn len(&self) -> usize {

@@ -159,6 +159,10 @@ impl NodeWindow {
         Duration::from_secs_f32(self.target() * if self.is_machine_full { 2.0 } else { 1.0 })
     }
 
+    pub fn under_way(&self) -> usize {
+        self.under_way
+    }
+
     /// Returns how many are now under way.
     pub fn enter(&mut self, now: Time) -> usize {
         if self.under_way == 0 && self.rate(now) < QUIET_RATE {
