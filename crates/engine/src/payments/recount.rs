@@ -8,7 +8,11 @@ use crate::recount::{Checked, Recount, agree};
 impl Payments {
     pub(crate) fn recount(&self, sums: &mut Recount) -> Checked {
         self.remittances.recount(sums);
-        self.recount_places()?;
+        let seats = self
+            .sending
+            .iter()
+            .map(|(key, it)| (*key, it.progress.payment.order.account, it.progress.corridor(), &it.seat));
+        self.admission.recount(seats)?;
         self.recount_timers()?;
         let mut pending = BTreeMap::new();
         for sending in self.sending.values() {
@@ -29,27 +33,6 @@ impl Payments {
             kept.map(|(name, count)| (*name, *count)).collect(),
             pending,
         )
-    }
-
-    fn recount_places(&self) -> Checked {
-        let (mut in_node, mut in_corridors, mut in_lines) = (0, BTreeMap::new(), BTreeMap::new());
-        for (key, sending) in &self.sending {
-            in_node += usize::from(sending.admitted_at.is_some());
-            if sending.has_place {
-                *in_corridors.entry(sending.progress.corridor()).or_default() += 1;
-            }
-            if let Some((bottleneck, place)) = sending.place {
-                let account = sending.progress.payment.order.account;
-                in_lines.entry(bottleneck).or_insert_with(BTreeMap::new).insert(place, (*key, account));
-            }
-        }
-        agree(format_args!("the node's window"), self.window.under_way(), in_node)?;
-        let kept =
-            self.corridors.iter().map(|(id, it)| (*id, it.under_way())).filter(|(_, count)| *count > 0);
-        agree(format_args!("the corridors' windows"), kept.collect(), in_corridors)?;
-        self.lines.values().try_for_each(|line| line.recount())?;
-        let kept = self.lines.iter().map(|(bottleneck, line)| (*bottleneck, line.waiting().clone()));
-        agree(format_args!("the lines"), kept.collect(), in_lines)
     }
 
     fn recount_timers(&self) -> Checked {

@@ -25,7 +25,7 @@ impl Payments {
         host: &mut Host<'_>,
         sending: &mut Sending,
     ) -> Result<Plan, Stuck> {
-        let (taken_lanes, progress) = (self.taken_lanes(sending), &sending.progress);
+        let (taken_lanes, progress) = (self.admission.taken_lanes(&sending.seat), &sending.progress);
         let usual = sending.shipment(cx.now.time, None, &taken_lanes);
         let pieces = progress.doubt().0.div_ceil(sending.window.0.into());
         let value = Total(progress.doubt().0.div_ceil(pieces));

@@ -11,6 +11,7 @@ use tallow_wire::{Time, WallTime};
 
 use super::fair::TOO_DEAR;
 use super::{Sample, StreamDetails, packets};
+use crate::admission::PROMPT_RETRIES;
 use crate::frame::Rejection;
 use crate::payments::Payments;
 use crate::payments::Progress;
@@ -18,7 +19,7 @@ use crate::payments::envelope::Envelope;
 use crate::payments::host::Host;
 use crate::payments::plan::{Plan, Stuck};
 use crate::payments::send::progress::Attempt;
-use crate::payments::send::sending::{PROMPT_RETRIES, Sending};
+use crate::payments::send::sending::Sending;
 use crate::routes;
 use crate::store::{Outside, Stage};
 use crate::switch::{Outcome, lesson};

@@ -6,8 +6,8 @@ use tallow_ilp::Code;
 use tallow_journal::backup::POLL;
 use tallow_journal::{BackedUp, Context};
 
-use super::corridor::MAX_PAUSE;
 use super::sending::Sending;
+use crate::admission::MAX_PAUSE;
 use crate::payments::Payments;
 use crate::restore::RestoreState;
 use crate::types::failure::{AWAITS_HUB, AWAITS_STORE, Failure};

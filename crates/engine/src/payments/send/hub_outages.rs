@@ -10,8 +10,8 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::{NodeId, Time};
 
-use super::corridor::CorridorId;
 use super::sending::Sending;
+use crate::admission::CorridorId;
 use crate::books::Full;
 use crate::frame::Rejection;
 use crate::payments::Payments;
@@ -137,7 +137,7 @@ impl Payments {
             (sending.outage_refusals.is_dry[end], sending.window) = (true, Amount::MAX);
             if sending.outage_refusals.tries <= DRY_TRIES && is_named[end] {
                 // These are few, and the budget is for payments that can arrive.
-                sending.retry_cost = 0;
+                sending.seat.waive_retry();
             }
             if outage >= LONG_OUTAGE {
                 let given_up = &mut self.hub_outages.corridors.entry(id).or_default().given_up;

@@ -1,16 +1,10 @@
 //! A payment from its order to its end, at the node that sends it.
 
-pub mod admission;
 pub mod attempt_log;
 pub mod awaiting_backup;
 pub mod cancel;
 pub mod closings;
-pub mod corridor;
-pub mod distance;
 pub mod hub_outages;
-pub mod lag;
-pub mod line;
-pub mod node_window;
 pub mod operator_fee;
 pub mod orders;
 pub mod outcome;
@@ -19,7 +13,6 @@ pub mod prefetch;
 pub mod prepared;
 pub mod probe;
 pub mod progress;
-pub mod queueing;
 pub mod refused_dust;
 pub mod repeats;
 pub mod second_copies;
@@ -29,4 +22,5 @@ pub mod series;
 pub mod totals;
 pub mod tries;
 pub mod turned_away;
+pub mod turns;
 pub mod volley;

@@ -12,6 +12,7 @@ use tallow_wire::{NodeId, Time, WallTime};
 use super::second_copies::tell_taken_twice;
 use super::sending::Sending;
 use crate::accounts::Free;
+use crate::admission::CROWDED_OUT;
 use crate::business::Id;
 use crate::containers::timers::{DUE_PER_ROUND, Timer};
 use crate::payments::Payments;
@@ -70,7 +71,7 @@ impl Payments {
         // The node's own question about a rejected order has no caller to try again.
         let is_own_question = ticket == Ticket::APPROVED && purpose == Purpose::Lost;
         if order.account.as_str() != OWN_ACCOUNT && !is_own_question {
-            self.check_window(cx.now.time, order.account)?;
+            self.admission.check_account(cx.now.time, order.account)?;
         }
         let outside = self.outside_of(host, &order, details)?;
         if outside.is_some() {
@@ -87,9 +88,9 @@ impl Payments {
             // It follows from a decision that has been written, so nothing may turn it away.
             sending.record(cx);
         } else if !is_own_question {
-            self.check_load(cx, &sending)?;
-            let account = sending.progress.payment.order.account;
-            host.parts.accounts.free_rows.admit(cx.now.time, account, Free::Payment)?;
+            let (now, account) = (cx.now.time, sending.progress.payment.order.account);
+            self.admission.check_order(now, account, sending.progress.corridor(), cx.journal.lag(now))?;
+            host.parts.accounts.free_rows.admit(now, account, Free::Payment)?;
         }
         self.join_connection(cx, &mut sending.progress)?;
         let order = &sending.progress.payment.order;
@@ -360,12 +361,10 @@ impl Payments {
     /// Undoes [`Payments::take_on`].
     fn let_go(&mut self, cx: &Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
         self.retries.reset(&mut sending.retry_at, None, key);
-        self.leave_line(sending);
         for plan in sending.flights().iter().filter_map(|flight| flight.plan.as_ref()) {
             host.parts.routes.vacate(&plan.path, &plan.amounts);
         }
-        self.leave_window(cx.now.time, sending);
-        self.give_up_place(cx.now.time, sending);
+        self.admission.on_ended(cx.now.time, &sending.applicant(cx.now.time), &mut sending.seat);
         self.connections.remove(&sending.progress, key);
         self.remittances.let_go(cx.now, host.parts.accounts, &sending.progress);
         let Payment { order, at, .. } = &sending.progress.payment;
@@ -398,7 +397,7 @@ impl Payments {
         key: EntryKey,
         sending: Sending,
     ) {
-        self.refuse(cx, host, key, sending, Refusal::Busy("the routes to the receiver are full"));
+        self.refuse(cx, host, key, sending, CROWDED_OUT);
     }
 
     pub(super) fn refuse(

@@ -8,9 +8,9 @@ use tallow_journal::Context;
 use tallow_money::{Amount, Ppm, Round, Total};
 use tallow_wire::{Time, WallTime};
 
-use super::admission::RETRY_COST;
 use super::progress::{Attempt, Progress};
-use super::sending::{Closure, PROMPT_RETRIES, Sending};
+use super::sending::Sending;
+use crate::admission::PROMPT_RETRIES;
 use crate::frame::Rejection;
 use crate::payments::Payments;
 use crate::payments::envelope::{Earlier, Verdict};
@@ -103,7 +103,7 @@ impl Payments {
         if let Some((tally, _)) = &reply {
             sending.progress.believe(tally);
             if tally.closed {
-                sending.closure = Closure::Closed;
+                sending.close();
             }
         }
         self.charge_told(cx, host, sending);
@@ -132,7 +132,7 @@ impl Payments {
                     &Rejection::new(Code::F04_INSUFFICIENT_DESTINATION_AMOUNT, cause)
                         .on_behalf_of(sending.progress.exit().0),
                 );
-                sending.retry_cost = RETRY_COST;
+                sending.seat.owe_retry();
                 plan.iter().for_each(|plan| host.parts.routes.refetch_fees(cx.now, &plan.path, usize::MAX));
                 routes::Outcome::Short
             }
@@ -146,7 +146,7 @@ impl Payments {
                     } else {
                         self.refused_dust.note(now, &sending.progress, attempt.value);
                     }
-                    sending.retry_cost = RETRY_COST;
+                    sending.seat.owe_retry();
                     self.give_up_place(cx.now.time, sending);
                 }
                 routes::Outcome::Delivered { shortfall: Ppm(0), took: now.since(since) }
@@ -174,12 +174,17 @@ impl Payments {
         }
         // The closings of a backlog drain at the rate at which they are answered, as its deliveries would.
         if sending.is_closed() && !moved {
-            self.note_delivery(sending);
+            self.admission.on_delivery(&mut sending.seat);
         }
         // A refusal waits for no commit on its way back, so beside it every delivery would look late.
         if let (Some(plan), Outcome::Fulfilled(_)) = (&plan, &outcome) {
-            self.note_round_trip(now, sending.progress.corridor(), &plan.path, now.since(since));
-            self.note_distance(now, sending, now.since(since));
+            self.admission.on_round_trip(
+                now,
+                sending.progress.corridor(),
+                &sending.seat,
+                &plan.path,
+                now.since(since),
+            );
         }
         self.end_try(now, sending, outcome.rejection().filter(|_| reply.is_none() && !is_back));
         if let Some(plan) = plan.as_ref().filter(|_| !is_back) {
@@ -197,7 +202,7 @@ impl Payments {
             }
         }
         if moved {
-            self.note_delivery(sending);
+            self.admission.on_delivery(&mut sending.seat);
             sending.renew_timeout(cx);
             // A payment that is about to end needs no record of this step.
             if sending.final_state(now).is_none() {
@@ -272,7 +277,7 @@ impl Sending {
     fn is_let_down(&self, now: Time) -> bool {
         self.setbacks > PROMPT_RETRIES
             && self.progress.payment.sent == Total::ZERO
-            && self.failing_since.is_some_and(|since| now >= since + LET_DOWN_AFTER)
+            && self.seat.failing_since().is_some_and(|since| now >= since + LET_DOWN_AFTER)
     }
 
     /// Any hop may be lying, so no Reject is final: each only steers the next attempt.

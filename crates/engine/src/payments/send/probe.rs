@@ -7,16 +7,15 @@ use tallow_journal::{Context, EntryKey};
 use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::sha256;
 
-use super::admission::{BUSY_RETRY_COST, RETRY_COST, is_busy, is_unreachable};
-use super::corridor::CorridorId;
 use super::progress::expiry;
 use super::sending::{Phase, Probe, Sending};
+use crate::admission::{CorridorId, is_busy};
 use crate::frame::{Bundle, Hop, Part, Rejection, Timing};
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::payments::plan::{Shipment, Stuck};
 use crate::routes::{self, Path};
-use crate::switch::{MAX_LAG, Outcome, lesson};
+use crate::switch::{Outcome, lesson};
 use crate::types::address::Address;
 use crate::types::order::Order;
 use crate::types::upstream::Upstream;
@@ -31,7 +30,6 @@ impl Payments {
         waiter: &EntryKey,
     ) {
         let (now, sending) = (cx.now.time, &self.sending[waiter]);
-        self.corridors.entry(corridor).or_default().probed(now, self.window.probe_delay(now));
         let shipment = Shipment {
             value: Total::ZERO,
             minimum: None,
@@ -42,7 +40,7 @@ impl Payments {
         let plan = match host.plan(cx, &shipment) {
             Ok(plan) => plan,
             // There is no such receiver, as its payments will find.
-            Err(Stuck::ForGood(_)) => return self.note_answer(now, corridor),
+            Err(Stuck::ForGood(_)) => return self.admission.on_answer(now, corridor),
             Err(_) => return,
         };
         self.send_probe(
@@ -92,7 +90,7 @@ impl Payments {
         let upstream = Upstream::Payment { account: order.account, method, key, number: 0 };
         if host.switch.forward(cx, &mut host.parts, upstream, bundle, Amount::ZERO).ok()?.is_some() {
             // The receiver is this node.
-            self.note_answer(now, corridor);
+            self.admission.on_answer(now, corridor);
             return None;
         }
         host.switch.let_leave(cx, &mut host.parts, id);
@@ -123,27 +121,19 @@ impl Payments {
             Some(rejection) if rejection.reject.code == Code::F07_CANNOT_RECEIVE => {}
             Some(rejection) => host.parts.routes.report(cx.now, &path, lesson(rejection)),
         }
-        match outcome.rejection().map(|rejection| rejection.reject.code) {
-            Some(code) if is_unreachable(code) || is_busy(code) => {
-                // A hop whose disks have just slowed down refuses the first probes. This node's then have too.
-                let has_slowed = cx.journal.lag(now) + cx.journal.round_trip() >= MAX_LAG / 4;
-                let corridor = self.corridors.entry(corridor).or_default();
-                corridor.note_refusal(now, since, code);
-                corridor.unanswered(
-                    now,
-                    since,
-                    is_busy(code) && (!has_slowed || corridor.has_long_been_silent(now)),
-                );
-                // A probe never waits for the budget, but it leaves less for retries.
-                _ = is_busy(code) && self.retry_budget.take_many(now, BUSY_RETRY_COST);
-            }
-            _ => self.note_answer(now, corridor),
-        }
+        let code = outcome.rejection().map(|rejection| rejection.reject.code);
+        self.admission.on_probe_ended(
+            now,
+            corridor,
+            since,
+            code,
+            cx.journal.lag(now) + cx.journal.round_trip(),
+        );
         if let Some(mut sending) = self.take_waiter(key, waiter) {
             match outcome.rejection().filter(|rejection| rejection.reject.code != Code::F07_CANNOT_RECEIVE) {
                 Some(rejection) => {
                     sending.set_back(now, Some(path), rejection);
-                    sending.retry_cost = RETRY_COST;
+                    sending.seat.owe_retry();
                     if is_busy(rejection.reject.code) {
                         self.end_try(now, &mut sending, Some(rejection));
                     }
@@ -162,7 +152,7 @@ impl Payments {
     /// The probe is left to expire. It is worth nothing, so its payment can try another route at once.
     pub(super) fn on_overdue_probe(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: &EntryKey) {
         let Probe { path, waiter, since, overdue, .. } = self.probes.get_mut(key).expect("it was just found");
-        let due_at = *since + self.window.grace(cx.now.time);
+        let due_at = *since + self.admission.grace(cx.now.time);
         if cx.now.time < due_at {
             *overdue = self.retries.set(due_at, *key);
             return;
@@ -172,7 +162,7 @@ impl Payments {
         if let Some(mut sending) = self.take_waiter(key, waiter) {
             let rejection = Rejection::new(Code::T01_PEER_UNREACHABLE, "the route did not answer a probe");
             sending.set_back(cx.now.time, Some(path), &rejection);
-            sending.retry_cost = RETRY_COST;
+            sending.seat.owe_retry();
             self.carry_on(cx, host, waiter, sending);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallow_money::{Amount, Method, Ppm, Round, Total};
 use tallow_wire::{NodeId, WallTime};
 
-use super::corridor::CorridorId;
+use crate::admission::CorridorId;
 use crate::frame::{Hop, MAX_PARTS};
 use crate::payments::envelope::{Envelope, Particulars, Pieces, SealedPart, StripeTerms, Terms, Try};
 use crate::payments::plan::Plan;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tallow_money::{Amount, Name};
 use tallow_wire::Time;
 
-use super::corridor::{CorridorId, MEMORY};
+use crate::admission::{CorridorId, MEMORY};
 use crate::payments::Progress;
 
 /// The largest bundle that each account was refused on each corridor, and until when that counts.

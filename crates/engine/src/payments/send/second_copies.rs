@@ -8,7 +8,6 @@ use tallow_journal::{Context, EntryKey};
 use tallow_money::Total;
 use tallow_wire::Time;
 
-use super::admission::RETRY_COST;
 use super::progress::expiry;
 use super::sending::Sending;
 use crate::frame::Rejection;
@@ -33,7 +32,7 @@ impl Sending {
             && progress.outside.is_none()
             // Only a customer's own money is put at stake, and none whose cost the operator has promised.
             && (order.firm_quote().is_none() && progress.recall.is_none() && !order.is_way_back())
-            && !(self.met_busy || self.is_closing(now) || host.parts.is_draining)
+            && !(self.seat.has_met_busy() || self.is_closing(now) || host.parts.is_draining)
             && !host.parts.routes.is_crowded(now)
             // A copy may meet a stall too, but a receiver that sits on money must not draw one into every lane.
             && self.unsettled.total() <= progress.principal()
@@ -65,7 +64,7 @@ impl Payments {
     ) {
         let crosses_mesh =
             plan.value.0 > 0 && sending.progress.outside.is_none() && !plan.path.steps.is_empty();
-        if crosses_mesh && !self.window.is_congested(cx.now.time) {
+        if crosses_mesh && !self.admission.is_congested(cx.now.time) {
             host.parts.routes.time(cx.now, &plan.path, trip);
         }
     }
@@ -73,7 +72,7 @@ impl Payments {
     /// The payment's pieces are overdue. A copy is no use unless the receiver answers on another route, so a probe goes first.
     pub(super) fn seek_other_route(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, key: EntryKey) {
         let (now, sending) = (cx.now.time, &self.sending[&key]);
-        if self.is_held || self.window.is_congested(now) || !sending.may_be_copied(now, host, now) {
+        if self.is_held || self.admission.is_congested(now) || !sending.may_be_copied(now, host, now) {
             return;
         }
         let late = sending.flights().iter().filter_map(|it| Some(it.plan.as_ref()?.path.clone()));
@@ -126,7 +125,8 @@ impl Payments {
                 host.parts.routes.gone_round(cx.now, &plan.path, &proven).map(|relay| (relay, until));
             sending.set_back(now, Some(plan.path), &late);
         }
-        (sending.setbacks, sending.retry_cost, sending.proven) = (setbacks + 1, RETRY_COST, Some(proven));
+        (sending.setbacks, sending.proven) = (setbacks + 1, Some(proven));
+        sending.seat.owe_retry();
         sending.hold(host);
         self.advance(cx, host, key, sending);
     }

@@ -9,10 +9,9 @@ use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_wire::{NodeId, Time};
 
-use super::corridor::{LASTING, MAX_PAUSE};
 use super::hub_outages::OutageDecision;
-use super::line::MAX_DELAY;
-use super::sending::{Bottleneck, PROMPT_RETRIES, Phase, Sending};
+use super::sending::{Phase, Sending};
+use crate::admission::{LASTING, MAX_PAUSE, PROMPT_RETRIES, Verdict};
 use crate::containers::timers::DUE_PER_ROUND;
 use crate::frame::Rejection;
 use crate::payments::Payments;
@@ -29,8 +28,7 @@ const FREE_FETCHES: u32 = 3;
 
 impl Payments {
     pub(crate) fn step(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>) {
-        self.own_parts = 0;
-        self.window.measure_distance(cx.now.time, || host.parts.links.distance());
+        self.admission.begin_round(cx.now.time, || host.parts.links.distance());
         self.shed_unsent(cx, host);
         self.absorb_late(cx, host);
         self.stop_some(cx);
@@ -47,22 +45,15 @@ impl Payments {
                 let look_at = self.await_next_hop(cx, host, key, &mut sending);
                 self.park(key, sending, look_at);
             } else if sending.is_flying() {
-                let (waited, grace) = (cx.now.time.since(sending.tried_at), self.window.grace(cx.now.time));
+                let (waited, grace) =
+                    (cx.now.time.since(sending.tried_at), self.admission.grace(cx.now.time));
                 // Until these bundles expired, every new payment would follow them into the same stall.
                 for flight in sending.flights().iter().filter(|_| waited >= grace) {
                     let Some(plan) = &flight.plan else { continue };
                     host.parts.routes.report(cx.now, &plan.path, Outcome::Overdue);
                     self.time(cx, host, &sending, plan, Trip::Lasts(cx.now.time.since(flight.since)));
                 }
-                if waited >= MAX_DELAY.max(grace) {
-                    self.corridors.entry(sending.progress.corridor()).or_default().unanswered(
-                        cx.now.time,
-                        sending.tried_at,
-                        false,
-                    );
-                }
-                // Or a few peers that sit on bundles would keep the whole window.
-                self.give_up_place(cx.now.time, &mut sending);
+                self.admission.on_overdue(cx.now.time, &sending.applicant(cx.now.time), &mut sending.seat);
                 self.await_answer(cx, host, key, sending);
                 self.seek_other_route(cx, host, key);
             } else {
@@ -171,7 +162,7 @@ impl Payments {
         sending.stopwatch.begin(cx.now.time, PaymentPhase::Pause);
         let pause = sending.pause(cx.now.time, &key);
         // Its trouble may be its own, and must not keep others out for as long as it lasts.
-        if pause >= LASTING && !sending.met_busy {
+        if pause >= LASTING && !sending.seat.has_met_busy() {
             self.give_up_place(cx.now.time, &mut sending);
         }
         match pause {
@@ -211,7 +202,7 @@ impl Payments {
     }
 
     pub(super) fn park(&mut self, key: EntryKey, mut sending: Box<Sending>, retry_at: Option<Time>) {
-        self.leave_line(&mut sending);
+        self.admission.leave_line(&mut sending.seat);
         self.retries.reset(&mut sending.retry_at, retry_at, key);
         self.sending.insert(key, sending);
     }
@@ -262,7 +253,7 @@ impl Payments {
         }
         if let Some(state) = sending.final_state(now) {
             // A try of a return that sent nothing is worth no row: its minimum is a stranger's.
-            let is_void = sending.was_crowded_out || sending.progress.recall.is_some();
+            let is_void = sending.seat.was_crowded_out() || sending.progress.recall.is_some();
             if state == PaymentState::Failed && is_void && sending.is_untouched() {
                 return self.turn_away(cx, host, key, *sending);
             }
@@ -299,23 +290,12 @@ impl Payments {
             return self.refuse(cx, host, key, *sending, crate::types::request::Refusal::Busy(TOO_MUCH_DUST));
         }
         sending.phase = Phase::Ready;
-        if ends_here && self.needs_turn(now, &sending) {
-            return self.wait_in(cx, host, key, sending, Bottleneck::Turn);
-        }
-        if !sending.needs_no_route()
-            && let Some(bottleneck) = self.bottleneck(now, &mut sending)
-        {
-            return self.wait_in(cx, host, key, sending, bottleneck);
-        }
+        let verdict = self.admission.ask(now, &sending.applicant(now), &mut sending.seat);
+        let Some(mut sending) = self.obey(cx, host, key, sending, verdict) else { return };
         sending.tried_at = now;
         match self.send_volley(cx, host, key, &mut sending) {
             Ok(()) => {
-                let own =
-                    sending.flights().last().and_then(|flight| flight.plan.as_ref()).filter(|_| ends_here);
-                self.own_parts += own.map_or(0, |plan| plan.parts.into());
-                if let Some((Bottleneck::Lane(lane), _)) = sending.place {
-                    self.note_departure(now, lane, &sending, host);
-                }
+                self.note_departure(now, &sending, host);
                 match sending.phase {
                     // The probe has a timer of its own.
                     Phase::Probing(_) => {
@@ -358,9 +338,11 @@ impl Payments {
             _ if stuck.is_dry() && !sending.is_part_paid() && sending.progress.outside.is_none() => {}
             Stuck::AtFirstLane(value, Some(wanted), _) => {
                 sending.tried_value = *value;
-                if let Some(lane) = self.choose_lane(now, host, &mut sending, **wanted) {
+                let verdict = self.ask_for_lane(now, host, &mut sending, **wanted);
+                if verdict != Verdict::Go {
                     sending.setbacks = setbacks;
-                    return self.wait_in(cx, host, key, sending, Bottleneck::Lane(lane));
+                    self.obey(cx, host, key, sending, verdict);
+                    return;
                 }
                 sending.halve(*value);
             }
@@ -374,7 +356,7 @@ impl Payments {
             // Half a remittance is worse than none, and prices and routes change.
             Stuck::ForGood(_) if !sending.start_afresh() && !sending.is_part_paid() => {
                 sending.give_up(now);
-                sending.was_crowded_out = false;
+                sending.seat.on_hopeless();
                 sending.stop_allowing_for_repeat(cx);
             }
             // No other route will do, and only the best of those that have failed would be offered again.

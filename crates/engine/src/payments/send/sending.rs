@@ -9,10 +9,9 @@ use tallow_money::{Amount, Ppm, Round, Total};
 use tallow_oversight::Spent;
 use tallow_wire::{NodeId, Now, Time, WallTime};
 
-use super::corridor::{CorridorId, MAX_PAUSE, MIN_PAUSE};
 use super::hub_outages::OutageRefusals;
-use super::line::Place;
 use super::repeats::LostSwap;
+use crate::admission::{Bottleneck, CorridorId, MAX_PAUSE, MIN_PAUSE, PROMPT_RETRIES, Seat};
 use crate::books::{LaneId, Load};
 use crate::containers::lazy_set::Spot;
 use crate::containers::timers::Timer;
@@ -28,12 +27,10 @@ use crate::routes::{Outcome, Path, Refusal, Want};
 use crate::store::Record;
 use crate::switch::{MAX_LAG, Unsettled, lesson};
 use crate::types::history::{Failure, Payment, PaymentState};
-use crate::types::phases::{PaymentPhase, Stopwatch};
+use crate::types::phases::Stopwatch;
 use crate::types::request::{Minimum, Mode, Ticket};
 
 const MAX_MESSAGE: usize = 200;
-/// The first retries take another route at once. Later ones wait, each twice as long.
-pub(in crate::payments) const PROMPT_RETRIES: u32 = 2;
 /// A bundle or a packet shrinks to no less than one such part of the largest that was refused, so no liar can make dust of it.
 const MAX_NARROWING: u64 = 256;
 const MAX_AVOIDED: usize = 8;
@@ -86,7 +83,8 @@ pub(in crate::payments) struct Sending {
     pub renewed: Vec<NodeId>,
     /// From then on, the payment only tries to close.
     pub give_up_at: Time,
-    pub(super) closure: Closure,
+    /// The receiver will take nothing more.
+    is_closed: bool,
     /// An outside receiver has answered its close.
     pub has_closed_stream: bool,
     /// The receiver has asked for a later date.
@@ -95,25 +93,9 @@ pub(in crate::payments) struct Sending {
     pub setbacks: u32,
     /// Those of them that an outside payment was told not to repeat.
     pub final_rejects: u32,
-    pub failing_since: Option<Time>,
-    /// What the next try takes from the retry budget.
-    pub retry_cost: u32,
-    pub met_busy: bool,
-    pub retry_paid: u32,
-    /// In its corridor's window.
-    pub has_place: bool,
-    /// Since when it has had one in the node's.
-    pub admitted_at: Option<Time>,
-    /// How many were in the node's window once it had entered.
-    pub crowd: usize,
-    /// It is old because its receiver was down, so its age is no sign of an overload.
-    pub has_met_outage: bool,
-    pub place: Option<(Bottleneck, Place)>,
+    pub seat: Seat,
     /// The room that it needs on the lane that it waits for.
     pub load: Load,
-    /// It has waited behind other payments.
-    pub was_crowded_out: bool,
-    pub has_stopped_a_line: bool,
     has_met_full_lane: bool,
     pub outage_refusals: OutageRefusals,
     pub avoid: Vec<Path>,
@@ -139,31 +121,6 @@ pub(in crate::payments) struct Sending {
     tiny_limits: Vec<Amount>,
 }
 
-/// What a line of payments waits for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::payments) enum Bottleneck {
-    /// Room on one of this node's own lanes.
-    Lane(LaneId),
-    Retries,
-    /// A turn of the node's own time. No lane limits the payments that end at this node.
-    Turn,
-    /// The receiver's answer to a probe.
-    Silence(CorridorId),
-    Window(CorridorId),
-    /// The window of the whole node.
-    Node,
-}
-
-impl Bottleneck {
-    pub fn phase(self) -> PaymentPhase {
-        match self {
-            Self::Lane(_) => PaymentPhase::Lane,
-            Self::Silence(_) => PaymentPhase::Probe,
-            Self::Retries | Self::Turn | Self::Window(_) | Self::Node => PaymentPhase::Line,
-        }
-    }
-}
-
 /// What a payment is doing.
 #[derive(Debug)]
 pub(super) enum Phase {
@@ -175,28 +132,6 @@ pub(super) enum Phase {
     Unpriced(NodeId, Path),
     /// Its route is in doubt, and the probe with this key is testing it.
     Probing(EntryKey),
-}
-
-/// How far a payment has got in having its receiver close it. Any [`Phase`] can go with each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Closure {
-    Unasked,
-    Asking,
-    /// Its next try goes although the receiver seems silent.
-    AskingAsProbe,
-    /// The receiver will take nothing more.
-    Closed,
-}
-
-impl Closure {
-    /// Says whether it was at `from`.
-    pub fn step(&mut self, from: Self, to: Self) -> bool {
-        let was_there = *self == from;
-        if was_there {
-            *self = to;
-        }
-        was_there
-    }
 }
 
 impl Sending {
@@ -232,25 +167,15 @@ impl Sending {
             fetches: 0,
             renewed: Vec::new(),
             give_up_at: Time(0),
-            closure: Closure::Unasked,
+            is_closed: false,
             has_closed_stream: false,
             redated: false,
             setbacks: 0,
             final_rejects: 0,
-            failing_since: None,
-            retry_cost: 0,
-            met_busy: false,
-            retry_paid: 0,
-            place: None,
+            seat: Seat::default(),
             load: Load::default(),
-            was_crowded_out: false,
-            has_stopped_a_line: false,
             has_met_full_lane: false,
             outage_refusals: OutageRefusals::default(),
-            has_place: false,
-            admitted_at: None,
-            crowd: 1,
-            has_met_outage: false,
             avoid: Vec::new(),
             stalled_at: None,
             proven: None,
@@ -478,8 +403,12 @@ impl Sending {
         self.give_up_at = self.give_up_at.min(now);
     }
 
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
     pub fn is_closed(&self) -> bool {
-        self.closure == Closure::Closed
+        self.is_closed
     }
 
     pub fn is_closing(&self, now: Time) -> bool {
@@ -536,7 +465,7 @@ impl Sending {
         }
 
         // A hop that is busy is this far behind, so it is no use to ask it sooner.
-        let first = if self.met_busy { MAX_LAG } else { MIN_PAUSE };
+        let first = if self.seat.has_met_busy() { MAX_LAG } else { MIN_PAUSE };
         let pause = (first * (1 << (self.setbacks - PROMPT_RETRIES - 1).min(16))).min(MAX_PAUSE);
         self.spread(pause, key)
     }

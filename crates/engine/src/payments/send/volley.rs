@@ -73,7 +73,7 @@ impl Payments {
 
         // More bundles are no help to a hop that is busy, and an outside receiver takes one packet at a time.
         let may_stripe =
-            sending.progress.outside.is_none() && !sending.met_busy && !plan.path.steps.is_empty();
+            sending.progress.outside.is_none() && !sending.seat.has_met_busy() && !plan.path.steps.is_empty();
         let may_stripe = may_stripe
             && sending
                 .wanted()
@@ -105,9 +105,8 @@ impl Payments {
             || host.parts.is_draining
             || sending.obstacle(host).is_some();
         if !is_stopped
-            && !sending.met_busy
             && may_add_stripe(sending)
-            && self.bottleneck(now, sending).is_none()
+            && self.admission.admits_stripe(now, &sending.applicant(now), &mut sending.seat)
         {
             self.add_stripes(cx, host, key, sending);
         }
@@ -185,7 +184,7 @@ impl Payments {
         sending: &mut Sending,
         lowest_fee: Option<Ppm>,
     ) -> Result<Plan, Stuck> {
-        let taken_lanes = self.taken_lanes(sending);
+        let taken_lanes = self.admission.taken_lanes(&sending.seat);
         let (shipment, unsent) =
             (sending.shipment(cx.now.time, lowest_fee, &taken_lanes), sending.progress.unsent());
         if let Some(wanted) = sending.wanted().filter(|_| shipment.value > Total::ZERO) {
@@ -283,7 +282,7 @@ impl Payments {
         let nonce = || host.switch.fresh_id().0;
         let deadline = sending
             .begin_packet(now, attempt, nonce)
-            .unwrap_or(now + expiry(attempt.route.len()) + self.window.extra_time(now));
+            .unwrap_or(now + expiry(attempt.route.len()) + self.admission.extra_time(now));
         let progress = &mut sending.progress;
         progress.expect(&plan, attempt);
         if let Some((_, sealing)) = self.sealing.take_if(|(of, _)| *of == key) {

@@ -10,8 +10,8 @@ use tallow_money::{Round, Total};
 use tallow_wire::Time;
 
 pub(in crate::payments) use self::at_home::LostSwap;
-use super::corridor::MAX_PAUSE;
 use super::sending::Sending;
+use crate::admission::MAX_PAUSE;
 use crate::business::{FirmQuote, QuoteId};
 use crate::frame::Rejection;
 use crate::payments::envelope::{Earlier, Tally};

@@ -40,7 +40,7 @@ const SHORT_LINE: f32 = 0.05;
 const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
-pub(in crate::payments) struct NodeWindow {
+pub(super) struct NodeWindow {
     under_way: usize,
     /// Otherwise delay is distance or a disk's doing, and fewer payments would not help.
     pub is_machine_full: bool,
@@ -221,7 +221,7 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
-    use crate::payments::send::distance::Distance;
+    use crate::admission::distance::Distance;
 
     /// It ends one payment in each millisecond.
     #[derive(Default)]

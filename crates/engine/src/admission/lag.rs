@@ -10,7 +10,7 @@ use crate::switch::MAX_LAG;
 
 /// The latest spell of late commits. Lag rises and falls with each commit, so a spell outlasts short gaps.
 #[derive(Debug, Default)]
-pub(in crate::payments) struct Lag {
+pub(super) struct Lag {
     since: Time,
     last: Time,
     /// Of the oldest record that is not yet durable.

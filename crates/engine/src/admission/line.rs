@@ -18,7 +18,7 @@ pub(super) const MAX_DELAY: Duration = Duration::from_millis(500);
 const PRIORITY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::payments) struct Place {
+pub(super) struct Place {
     turn: Turn,
     number: u64,
 }
@@ -32,7 +32,7 @@ enum Turn {
 }
 
 #[derive(Debug)]
-pub(in crate::payments) struct Line {
+pub(super) struct Line {
     waiting: BTreeMap<Place, (EntryKey, Name)>,
     shares: BTreeMap<Name, Share>,
     /// Begun payments go oldest first, so that few are part paid at once. That suits only a wait for room: among retries,

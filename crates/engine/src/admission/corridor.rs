@@ -21,19 +21,19 @@ use crate::routes::Path;
 /// The least window, and that of a corridor on which the receiver has not answered lately.
 const MIN_WINDOW: f32 = 4.0;
 /// Trouble that goes on for this long is no hiccup. The window halves no more often.
-pub(super) const LASTING: Duration = Duration::from_millis(300);
+pub(crate) const LASTING: Duration = Duration::from_millis(300);
 /// What a corridor has shown counts for this long.
-pub(super) const MEMORY: Duration = Duration::from_secs(3);
+pub(crate) const MEMORY: Duration = Duration::from_secs(3);
 /// Probes are this part of the silence apart, so that the end of a short one is noticed soon.
 const PROBES_PER_SILENCE: u32 = 8;
-pub(super) const MIN_PAUSE: Duration = Duration::from_millis(10);
-pub(in crate::payments) const MAX_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const MIN_PAUSE: Duration = Duration::from_millis(10);
+pub(crate) const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// The method that payments are made in, and the node and method in which they arrive.
-pub(in crate::payments) type CorridorId = (Method, NodeId, Method);
+pub(crate) type CorridorId = (Method, NodeId, Method);
 
 #[derive(Debug, Default)]
-pub(in crate::payments) struct Corridor {
+pub(super) struct Corridor {
     under_way: u32,
     window: Option<Window>,
     answered_at: Option<Time>,
