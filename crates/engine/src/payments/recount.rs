@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Payments;
+use super::send::wait::Wait;
 use crate::recount::{Checked, Recount, agree};
 
 impl Payments {
@@ -16,6 +17,9 @@ impl Payments {
         self.recount_timers()?;
         let mut pending = BTreeMap::new();
         for sending in self.sending.values() {
+            let line =
+                if let Wait::Line(bottleneck) = sending.waiting.on() { Some(*bottleneck) } else { None };
+            agree(format_args!("the line of a payment"), sending.seat.waits_for(), line)?;
             let progress = &sending.progress;
             let order = &progress.payment.order;
             let claims = sums.accounts.entry((order.account, order.from)).or_default();
@@ -39,7 +43,7 @@ impl Payments {
         // A probe outlives its timer.
         let is_probes = |(at, key): &_| self.probes.get(key).is_some_and(|probe| probe.overdue.at() == *at);
         let kept = BTreeSet::from_iter(self.retries.iter().filter(|timer| !is_probes(timer)));
-        let counted = self.sending.iter().filter_map(|(key, it)| Some((it.retry_at?.at(), *key)));
+        let counted = self.sending.iter().filter_map(|(key, it)| Some((it.waiting.looks_at()?, *key)));
         agree(format_args!("the payments' timers"), kept, counted.collect())?;
         let counted = (self.sending.iter())
             .flat_map(|(key, it)| it.waiters.iter().map(|(timer, ticket)| (timer.at(), (*key, *ticket))));

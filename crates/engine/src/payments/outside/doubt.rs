@@ -22,6 +22,7 @@ use crate::payments::Progress;
 use crate::payments::host::Host;
 use crate::payments::send::progress::Attempt;
 use crate::payments::send::sending::Sending;
+use crate::payments::send::wait::Wait;
 use crate::store::{Outside, Stage};
 use crate::switch::{LONGEST_EXPIRY, MARGIN};
 use crate::types::address::{Address, INVITATION_MARK};
@@ -322,7 +323,6 @@ impl Payments {
                     self.report_doubt(cx, host, key, sending, &cause);
                 }
                 if is_unanswerable {
-                    self.give_up_place(cx.now.time, sending);
                     return false;
                 }
             }
@@ -330,25 +330,24 @@ impl Payments {
         true
     }
 
-    /// Its packet has outlived its expiry, and waits for a next hop that may never answer. Returns when to look again.
+    /// Its packet has outlived its expiry, and waits for a next hop that may never answer.
     pub(in crate::payments) fn await_next_hop(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         key: EntryKey,
         sending: &mut Sending,
-    ) -> Option<Time> {
+    ) -> Wait {
         // Nothing fulfils a probe.
         if sending.progress.needs_rate() {
             sending.stop_asking(cx, host);
-            return Some(cx.now.time + MARGIN);
+            return Wait::Flights(Some(cx.now.time + MARGIN));
         }
-        self.give_up_place(cx.now.time, sending);
         if cx.now.time < sending.overdue_at() {
-            return Some(sending.overdue_at());
+            return Wait::Overdue(Some(sending.overdue_at()));
         }
         self.report_doubt(cx, host, key, sending, NEXT_HOP_SILENT);
-        None
+        Wait::Overdue(None)
     }
 
     fn report_doubt(

@@ -138,7 +138,7 @@ impl Payments {
         let mut sending =
             Box::new(Sending::new(Progress { recall, voucher, ..Progress::new(order, None, cx.now.wall) }));
         self.take_on(cx, host, key, &mut sending);
-        self.advance(cx, host, key, sending);
+        self.advance(cx, host, sending);
     }
 
     /// A sender that never closes a try would otherwise keep its place for ever. But an overdue flight may yet be

@@ -7,9 +7,8 @@ use std::time::Duration;
 use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Name, Total};
-use tallow_wire::{Time, WallTime};
+use tallow_wire::WallTime;
 
-use super::sending::Phase;
 use crate::business::RemittanceState;
 use crate::containers::timers::DUE_PER_ROUND;
 use crate::frame::Rejection;
@@ -132,14 +131,5 @@ impl Payments {
         }
         self.wake(cx.now.time, place.2);
         true
-    }
-
-    /// One that waits for an answer, a price or a probe will have its turn when that comes.
-    pub(in crate::payments) fn wake(&mut self, now: Time, key: EntryKey) {
-        let sending = &self.sending[&key];
-        if matches!(sending.phase, Phase::Ready) {
-            let sending = self.sending.remove(&key).expect("just found");
-            self.park(key, sending, Some(now));
-        }
     }
 }

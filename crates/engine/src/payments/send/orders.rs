@@ -11,8 +11,8 @@ use tallow_wire::{NodeId, Time, WallTime};
 
 use super::second_copies::tell_taken_twice;
 use super::sending::Sending;
+use super::wait::Wait;
 use crate::accounts::Free;
-use crate::admission::CROWDED_OUT;
 use crate::business::Id;
 use crate::containers::timers::{DUE_PER_ROUND, Timer};
 use crate::payments::Payments;
@@ -110,7 +110,7 @@ impl Payments {
             self.cut_waits(cx.now.time, &mut sending);
         }
         self.sealing = sealing.map(|sealing| (key, sealing));
-        self.advance(cx, host, key, sending);
+        self.advance(cx, host, sending);
         self.sealing = None;
         Ok(())
     }
@@ -214,8 +214,8 @@ impl Payments {
             self.take_on(cx, host, key, &mut sending);
             self.resume_permission(cx, host, &mut sending, is_inherited);
             let expires = sending.progress.has_packet_out().then_some(sending.packet_expires);
-            let look_at = if sending.is_flying() { expires } else { Some(cx.now.time) };
-            self.park(key, sending, look_at);
+            let wait = if sending.is_flying() { Wait::Flights(expires) } else { Wait::Timer(cx.now.time) };
+            self.set_wait(cx.now.time, sending, wait);
         }
     }
 
@@ -360,11 +360,10 @@ impl Payments {
 
     /// Undoes [`Payments::take_on`].
     fn let_go(&mut self, cx: &Context<'_>, host: &mut Host<'_>, key: EntryKey, sending: &mut Sending) {
-        self.retries.reset(&mut sending.retry_at, None, key);
+        self.stop_waiting(cx.now.time, sending);
         for plan in sending.flights().iter().filter_map(|flight| flight.plan.as_ref()) {
             host.parts.routes.vacate(&plan.path, &plan.amounts);
         }
-        self.admission.on_ended(cx.now.time, &sending.applicant(cx.now.time), &mut sending.seat);
         self.connections.remove(&sending.progress, key);
         self.remittances.let_go(cx.now, host.parts.accounts, &sending.progress);
         let Payment { order, at, .. } = &sending.progress.payment;
@@ -390,24 +389,14 @@ impl Payments {
     }
 
     /// Refuses a payment that was taken on, as if it never had been.
-    pub(super) fn turn_away(
-        &mut self,
-        cx: &Context<'_>,
-        host: &mut Host<'_>,
-        key: EntryKey,
-        sending: Sending,
-    ) {
-        self.refuse(cx, host, key, sending, CROWDED_OUT);
-    }
-
     pub(super) fn refuse(
         &mut self,
         cx: &Context<'_>,
         host: &mut Host<'_>,
-        key: EntryKey,
         mut sending: Sending,
         why: Refusal,
     ) {
+        let key = sending.key;
         assert!(sending.is_untouched(), "a payment in the journal keeps its key");
         self.let_go(cx, host, key, &mut sending);
         self.unspent.extend(sending.allowance.map(|spent| *spent));

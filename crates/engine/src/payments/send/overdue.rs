@@ -4,7 +4,7 @@
 //! flights that are neither rejected nor paid for. So only a try beside an overdue flight needs more than the amount.
 
 use tallow_ilp::Code;
-use tallow_journal::{Context, EntryKey};
+use tallow_journal::Context;
 use tallow_money::{Amount, Total};
 
 use super::second_copies::tell_taken_twice;
@@ -132,13 +132,12 @@ impl Payments {
     }
 
     /// The payment would end short, but for a flight that the next hop may yet fulfil. Only its answer or the operator
-    /// ends this wait.
-    pub(super) fn await_overdue(
+    /// ends the wait that follows.
+    pub(super) fn stop_for_overdue(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
-        key: EntryKey,
-        mut sending: Box<Sending>,
+        sending: &mut Sending,
     ) {
         let progress = &mut sending.progress;
         // The receiver has said that it took no more.
@@ -147,9 +146,7 @@ impl Payments {
         sending.give_up(cx.now.time);
         sending.reserve_only_doubt(host);
         if shown != (PaymentState::Abandoned, sending.progress.payment.in_doubt) {
-            self.publish_doubt(cx, host, key, &mut sending);
+            self.publish_doubt(cx, host, sending.key, sending);
         }
-        self.give_up_place(cx.now.time, &mut sending);
-        self.park(key, sending, None);
     }
 }

@@ -8,7 +8,8 @@ use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::sha256;
 
 use super::progress::expiry;
-use super::sending::{Phase, Probe, Sending};
+use super::sending::{Probe, Sending};
+use super::wait::Wait;
 use crate::admission::{CorridorId, is_busy};
 use crate::frame::{Bundle, Hop, Part, Rejection, Timing};
 use crate::payments::Payments;
@@ -137,11 +138,11 @@ impl Payments {
                     if is_busy(rejection.reject.code) {
                         self.end_try(now, &mut sending, Some(rejection));
                     }
-                    self.carry_on(cx, host, waiter, sending);
+                    self.carry_on(cx, host, sending);
                 }
                 None => {
                     sending.proven = Some(path);
-                    self.advance(cx, host, waiter, sending);
+                    self.advance(cx, host, sending);
                 }
             }
         } else if outcome.rejection().is_none() {
@@ -163,15 +164,14 @@ impl Payments {
             let rejection = Rejection::new(Code::T01_PEER_UNREACHABLE, "the route did not answer a probe");
             sending.set_back(cx.now.time, Some(path), &rejection);
             sending.seat.owe_retry();
-            self.carry_on(cx, host, waiter, sending);
+            self.carry_on(cx, host, sending);
         }
     }
 
     /// The payment, if it still waits for this probe.
     fn take_waiter(&mut self, probe: &EntryKey, waiter: EntryKey) -> Option<Box<Sending>> {
-        let sending = self.sending.get_mut(&waiter)?;
-        matches!(sending.phase, Phase::Probing(awaited) if awaited == *probe).then_some(())?;
-        sending.phase = Phase::Ready;
+        matches!(self.sending.get(&waiter)?.waiting.on(), Wait::Probe(awaited) if awaited == probe)
+            .then_some(())?;
         self.sending.remove(&waiter)
     }
 }

@@ -128,6 +128,6 @@ impl Payments {
         (sending.setbacks, sending.proven) = (setbacks + 1, Some(proven));
         sending.seat.owe_retry();
         sending.hold(host);
-        self.advance(cx, host, key, sending);
+        self.advance(cx, host, sending);
     }
 }

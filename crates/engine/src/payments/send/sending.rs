@@ -11,6 +11,7 @@ use tallow_wire::{NodeId, Now, Time, WallTime};
 
 use super::hub_outages::OutageRefusals;
 use super::repeats::LostSwap;
+use super::wait::Waiting;
 use crate::admission::{Bottleneck, CorridorId, MAX_PAUSE, MIN_PAUSE, PROMPT_RETRIES, Seat};
 use crate::books::{LaneId, Load};
 use crate::containers::lazy_set::Spot;
@@ -45,7 +46,8 @@ pub(in crate::payments) struct Sending {
     pub ordered_at: Option<Position>,
     /// What a hub must have by then. After a restart it gets another, which only counts it twice.
     pub exit_number: Option<u32>,
-    pub(super) phase: Phase,
+    pub waiting: Waiting,
+    flights: Vec<Flight>,
     /// Set when it is taken on.
     pub key: EntryKey,
     /// What it has set aside of its account. The switch holds `unsettled` besides.
@@ -60,7 +62,6 @@ pub(in crate::payments) struct Sending {
     pub charged_by: Option<Ticket>,
     /// It is booked by these figures, with no swap.
     pub lost_swap: Option<LostSwap>,
-    pub retry_at: Option<Timer>,
     /// In the list of pending payments.
     pub spot: Spot,
     pub stopwatch: Stopwatch,
@@ -121,19 +122,6 @@ pub(in crate::payments) struct Sending {
     tiny_limits: Vec<Amount>,
 }
 
-/// What a payment is doing.
-#[derive(Debug)]
-pub(super) enum Phase {
-    /// Nothing is in flight. Its next step waits for a timer, its turn in a line, an overdue flight or the operator.
-    Ready,
-    /// It waits for these bundles, of which there is at least one.
-    Flying(Vec<Flight>),
-    /// It waits for this maker's snapshot.
-    Unpriced(NodeId, Path),
-    /// Its route is in doubt, and the probe with this key is testing it.
-    Probing(EntryKey),
-}
-
 impl Sending {
     pub fn new(progress: Progress) -> Self {
         Self {
@@ -143,7 +131,8 @@ impl Sending {
             allowance: None,
             ordered_at: None,
             exit_number: None,
-            phase: Phase::Ready,
+            waiting: Waiting::default(),
+            flights: Vec::new(),
             key: EntryKey::default(),
             held: Total::ZERO,
             unsettled: Unsettled::default(),
@@ -152,7 +141,6 @@ impl Sending {
             waiters: Vec::new(),
             charged_by: None,
             lost_swap: None,
-            retry_at: None,
             spot: Spot::default(),
             stopwatch: Stopwatch::default(),
             taken_at: Time(0),
@@ -196,29 +184,22 @@ impl Sending {
     }
 
     pub fn flights(&self) -> &[Flight] {
-        if let Phase::Flying(flights) = &self.phase { flights } else { &[] }
+        &self.flights
     }
 
     pub fn is_flying(&self) -> bool {
-        matches!(self.phase, Phase::Flying(_))
+        !self.flights.is_empty()
     }
 
     pub fn take_off(&mut self, flight: Flight) {
-        match &mut self.phase {
-            Phase::Ready => self.phase = Phase::Flying(vec![flight]),
-            Phase::Flying(flights) => flights.push(flight),
-            other => unreachable!("nothing leaves a payment that is {other:?}"),
-        }
+        // Most payments have only one, where a plain push would make room for four.
+        self.flights.reserve_exact(usize::from(self.flights.is_empty()));
+        self.flights.push(flight);
     }
 
     /// The attempt with this number has had its outcome.
     pub fn land(&mut self, number: u32) -> Option<Flight> {
-        let Phase::Flying(flights) = &mut self.phase else { return None };
-        let flight = flights.extract_if(.., |flight| flight.number == number).next();
-        if flights.is_empty() {
-            self.phase = Phase::Ready;
-        }
-        flight
+        self.flights.extract_if(.., |flight| flight.number == number).next()
     }
 
     pub fn record(&mut self, cx: &mut Context<'_>) -> Position {

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tallow_journal::{Context, EntryKey};
+use tallow_journal::Context;
 use tallow_wire::Time;
 
 use super::sending::Sending;
-use crate::admission::{Applicant, MAX_SHED, OVERLOADED, Turn, Verdict};
+use super::wait::Wait;
+use crate::admission::{Applicant, CROWDED_OUT, MAX_SHED, OVERLOADED, Turn, Verdict};
 use crate::books::{LaneId, Load};
 use crate::frame::Rejection;
 use crate::payments::Payments;
@@ -58,7 +59,7 @@ impl Payments {
         stale.sort_unstable();
         for (_, key) in stale.into_iter().take(MAX_SHED) {
             let sending = self.sending.remove(&key).expect("just listed");
-            self.refuse(cx, host, key, *sending, OVERLOADED);
+            self.refuse(cx, host, *sending, OVERLOADED);
         }
     }
 
@@ -66,40 +67,8 @@ impl Payments {
     pub(crate) fn leave_lane(&mut self, now: Time, lane: LaneId) {
         while let Some(key) = self.admission.first_to_wait_for(lane) {
             let sending = self.sending.remove(&key).expect("a payment that ends leaves its line");
-            self.park(key, sending, Some(now));
+            self.set_wait(now, sending, Wait::Timer(now));
         }
-    }
-
-    /// Does as a verdict says, or gives the payment back if that is to go.
-    pub(in crate::payments) fn obey(
-        &mut self,
-        cx: &mut Context<'_>,
-        host: &mut Host<'_>,
-        key: EntryKey,
-        mut sending: Box<Sending>,
-        verdict: Verdict,
-    ) -> Option<Box<Sending>> {
-        let now = cx.now.time;
-        match verdict {
-            Verdict::Go => return Some(sending),
-            Verdict::Wait(bottleneck) => {
-                sending.note_full_lane(now, host, bottleneck);
-                sending.note_wait(bottleneck);
-                sending.stopwatch.begin(now, bottleneck.phase());
-                let wake_at = if now < sending.give_up_at {
-                    sending.give_up_at
-                } else {
-                    now + sending.spread(SWEEP / 4, &key)
-                };
-                self.retries.reset(&mut sending.retry_at, Some(wake_at), key);
-                self.sending.insert(key, sending);
-            }
-            Verdict::Refuse(bottleneck) => {
-                sending.note_full_lane(now, host, bottleneck);
-                self.turn_away(cx, host, key, *sending);
-            }
-        }
-        None
     }
 
     /// The lane `full` has had no room for `load`. The payment stays in its line while that has none either.
@@ -158,8 +127,8 @@ impl Payments {
                 }
                 let sending = self.sending.remove(&key).expect("it was just found");
                 match turn {
-                    Turn::Refuse => self.turn_away(cx, host, key, *sending),
-                    _ => self.advance(cx, host, key, sending),
+                    Turn::Refuse => self.refuse(cx, host, *sending, CROWDED_OUT),
+                    _ => self.advance(cx, host, sending),
                 }
             }
         }

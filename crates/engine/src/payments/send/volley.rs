@@ -11,7 +11,7 @@ use tallow_money::{Amount, Ppm, Total};
 use tallow_wire::Time;
 
 use super::progress::{Attempt, Progress, expiry};
-use super::sending::{Phase, Sending};
+use super::sending::Sending;
 use crate::business::Id;
 use crate::frame::{Bundle, BundleId, Features, Handover, Part, Rejection, Timing};
 use crate::gate::Held;
@@ -32,14 +32,14 @@ const CRUMB: u64 = 1_024;
 const STRIPES_PER_VOLLEY: u32 = u16::BITS;
 
 impl Payments {
-    /// On `Ok`, either bundles have left or a probe has.
+    /// On `Ok`, bundles have left, or else the probe with the key that it gives.
     pub(super) fn send_volley(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         key: EntryKey,
         sending: &mut Sending,
-    ) -> Result<(), Stuck> {
+    ) -> Result<Option<EntryKey>, Stuck> {
         let now = cx.now.time;
         host.learn_receiver(&mut sending.progress);
         let lowest_fee = sending.lowest_fee(now, &self.fees);
@@ -66,8 +66,7 @@ impl Payments {
         if plan.value > Amount::ZERO && !is_proven && host.parts.routes.is_doubtful(cx.now, &plan.path) {
             let (order, corridor) = (&sending.progress.payment.order, sending.progress.corridor());
             if let Some(probe) = self.send_probe(cx, host, key, order, corridor, plan.path.clone()) {
-                sending.phase = Phase::Probing(probe);
-                return Ok(());
+                return Ok(Some(probe));
             }
         }
 
@@ -87,7 +86,7 @@ impl Payments {
             self.add_stripes(cx, host, key, sending);
         }
         launch(cx, host, sending, 0);
-        Ok(())
+        Ok(None)
     }
 
     /// Sends more of the payment beside its stripes in flight, now that one has ended or a price has come. Returns

@@ -209,7 +209,6 @@ impl Payments {
         }
         sending.give_up(now);
         sending.lost_swap = None;
-        self.give_up_place(now, sending);
         self.undecided.insert(sending.leave_to_operator(cx));
         let charged_by = sending.charged_by.take();
         if let Some(place) = sending.waiters.iter().position(|(_, ticket)| Some(*ticket) == charged_by) {
