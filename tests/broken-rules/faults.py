@@ -2,16 +2,16 @@
 
 from typing import NamedTuple
 
-from runs import Run, drill, drill_less_one_record, sim, sim_on_seeds
+from runs import Run, drill, drill_less_one_record, sim, sim_on_seeds, sweep
 
-SEEDS, THIEVES, DENY = sim("--short", "--seeds", "400"), sim("thieves.toml"), sim("deny.toml")
+THIEVES, DENY = sim("thieves.toml"), sim("deny.toml")
 CALM, RESTARTS, RELEASES = sim("calm.toml"), sim("quick-restarts.toml"), sim("releases.toml")
 NEIGHBOUR = sim("neighbour.toml")
 
 
 class Fault(NamedTuple):
     verdict: str
-    run: Run = SEEDS
+    run: Run = sweep
 
 
 FAULTS = {

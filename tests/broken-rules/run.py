@@ -12,7 +12,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from faults import FAULTS, PATCHES, PRELUDES
-from runs import COPY, ROOT, Run, drill, drill_less_one_record
+from runs import COPY, ROOT, Run, drill, drill_less_one_record, sweep
 
 # The engine's files are named from its src folder, and all others from the root.
 ENGINE = "crates/engine/src/"
@@ -55,7 +55,9 @@ def build() -> None:
 
 
 def findings(fault: str, run: Run) -> list[str]:
-    output = run({**os.environ, "TALLOW_BREAK": fault})
+    environment = {**os.environ, "TALLOW_BREAK": fault}
+    # Only the control needs every seed.
+    output = sweep(environment, FAULTS[fault].verdict) if fault and run is sweep else run(environment)
     return [line for line in output.splitlines() if line.startswith(("seed ", "VIOLATION", "MISSED"))]
 
 

@@ -1,5 +1,7 @@
 """The ways to put a build on trial. Each takes the environment that chooses the fault, and gives what was printed."""
 
+import os
+import signal
 import socket
 import subprocess
 from collections.abc import Callable
@@ -34,6 +36,20 @@ def finish(process: subprocess.Popen[str]) -> str:
 
 def sim(*arguments: str) -> Run:
     return partial(simulate, arguments)
+
+
+def sweep(environment: dict[str, str], until: str | None = None) -> str:
+    """400 short worlds. It stops at the first finding that has the words `until`."""
+    command = [TALLOW, "sim", "--short", "--seeds", "400"]
+    if until is None:
+        return simulate(tuple(command[2:]), environment)
+    # Each seed is a process of its own, so the whole group is ended.
+    with subprocess.Popen(
+        command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True, process_group=0
+    ) as process:
+        found = next((line for line in process.stdout or () if line.startswith("seed ") and until in line), "")
+        os.killpg(process.pid, signal.SIGKILL)
+    return found
 
 
 def sim_on_seeds(file: str, count: int, rule: str) -> Run:
