@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::ops::Range;
 use std::process::Command;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
 use tallow_money::{Signed, Total};
@@ -224,6 +225,11 @@ fn undo_expiry(invoice: &mut Value) {
     }
 }
 
+fn is_a_day_old(at_ms: &Value) -> bool {
+    UNIX_EPOCH + Duration::from_millis(at_ms.as_u64().unwrap()) + Duration::from_hours(24)
+        <= SystemTime::now()
+}
+
 /// With no peer or hub up, nothing can have moved.
 fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
     let shown = &shown["nodes"][operator];
@@ -247,6 +253,10 @@ fn assert_shows_the_same(world: &World, operator: &str, shown: &Value) {
     {
         let mut new = get(world, operator, path);
         undo_expiry(&mut new);
+        // A remittance's cover lapses after a day. Its row in the history still shows that it had one.
+        if old["covered"] == true && is_a_day_old(&old["at"]) {
+            new["covered"] = true.into();
+        }
         // A payment that has not ended goes on at once, and says why its receiver cannot be reached.
         let pending = new.get_mut("payments").and_then(Value::as_array_mut).into_iter().flatten();
         for (new, old) in pending.zip(old["payments"].as_array().into_iter().flatten()) {
@@ -329,7 +339,15 @@ fn keeps_backups_approvals_and_overdue_flights(version: u8) {
         let mut old = old.clone();
         old.as_object_mut().unwrap().retain(|field, _| field != "state" && field != "ended_at");
         let is_kept = |new: &Value| new["state"] == "waiting" || new["state"] == "expired";
-        assert!(all.iter().any(|new| covers(new, &old) && is_kept(new)), "{old} is not in {new}");
+        // A payroll expires row by row.
+        let has_expired =
+            |row: &Value| all.iter().any(|new| new["summary"] == *row && new["state"] == "expired");
+        let is_payroll = old["id"].as_str().unwrap().starts_with("file-");
+        assert!(
+            all.iter().any(|new| covers(new, &old) && is_kept(new))
+                || (is_payroll && old["details"].as_array().unwrap().iter().all(has_expired)),
+            "{old} is not in {new}"
+        );
     }
 }
 
