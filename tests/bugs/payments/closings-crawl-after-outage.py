@@ -10,6 +10,7 @@ import sys
 import time
 
 from operators import Node, need, network, within
+from spare_cores import await_spare_cores
 
 
 def batch(c: Node, prefix: str, count: int) -> bytes:
@@ -25,6 +26,8 @@ def case() -> None:
     with network() as net:
         a, _, c = net.line(3, "100000 USD", "10000 USD")
         need("a payment", lambda: a.pay(a.open_account("other", "USD"), "100").complete)
+        # On a full machine a node lets no batch begin at once.
+        await_spare_cores(a, 240)
         need("a payment to c", lambda: a.pay(c.address, "1").complete)
         wages = batch(c, "wage", 100 if "--control" in sys.argv else 8000)
         c.process.send_signal(signal.SIGSTOP)

@@ -5,6 +5,7 @@ and staff have their allowance. In the control the store stays.
 """
 
 from frame import run
+from mock_s3 import backup_of
 from operators import Network, need, within
 from releases import on_released, upgrade
 from retained import move_history
@@ -31,6 +32,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     a.restart()
     seen = [a.run(*closed).code]
     away.rename(store)
+    need("the store", lambda: backup_of(a)["failure"] is None, 60)
     a.must("policy", "set", "--move", "99 USD")
     need("the old payment", lambda: tom.run(*paid).code == 0)
     a.restart()
