@@ -62,13 +62,15 @@ each() {
   return $status
 }
 
-bugs() { PATH=$PATH:$PWD/target/clients/venv/bin alone tests/bugs/run.py --size usual --jobs 48; }
-simulated_bugs() { alone tests/bugs/run.py --size simulated; }
-load_bugs() { alone tests/bugs/run.py --size load --part "$1"; }
-drills_and_large_bugs() {
-  each "nextest 'binary_id(tallow::lab) | package(tallow-net)'" "alone tests/bugs/run.py --size large"
-}
-promises_and_timed_bugs() { each "nextest 'binary_id(tallow::promises)'" "alone tests/bugs/run.py --size timed"; }
+scripts() { PATH=$PATH:$PWD/target/clients/venv/bin tests/bugs/run.py --size "$@"; }
+bugs() { scripts usual; }
+quick_bugs() { scripts usual --quick; }
+simulated_bugs() { scripts simulated; }
+large_bugs() { scripts large; }
+timed_bugs() { scripts timed; }
+load_bugs() { scripts load; }
+drills() { nextest 'binary_id(tallow::lab) | package(tallow-net)'; }
+promises() { nextest 'binary_id(tallow::promises)'; }
 upgrade() {
   local check="alone python3 tests/checker run --tallow $TALLOW_BIN --upgrade-from $releases/40d0345f"
   check+=" --rate 25 --seconds 30 --gap 0.8 --nodes 6"
@@ -78,7 +80,8 @@ upgrade() {
   $check --standbys || status=1
   wait $plain && return $status
 }
-operators_and_clients() { each "nextest 'binary_id(tallow::operators)' --test-threads 6" "alone tests/clients/run" deployment; }
+operators() { nextest 'binary_id(tallow::operators)' --test-threads 6; }
+clients() { alone tests/clients/run; }
 deployment() { PYTHONPATH=tests/bugs/support alone python3 tests/deploy/check.py; }
 interop() {
   each "nextest 'binary_id(tallow::interop)'" "nextest 'binary_id(tallow::operators) & test(/s3/)' --run-ignored only"
@@ -89,7 +92,10 @@ logic() {
     "cargo test --quiet --locked --workspace --doc"
 }
 large_models() { nextest 'binary_id(tallow-journal::model) & test(/swap|vouches/)' --run-ignored only; }
-broken_rules() { alone tests/broken-rules/run.py && tests/broken-rules/postings.py; }
+# These only compute, so they give way to the tests that share their cores.
+broken_rules() { nice tests/broken-rules/run.py --clock simulated; }
+broken_postings() { nice tests/broken-rules/postings.py --clock simulated; }
+broken_drills() { each "alone tests/broken-rules/"{run,postings}".py --clock real"; }
 
 # Runs a linter on the tracked files that match a pattern.
 on() {
@@ -102,6 +108,7 @@ lint() {
   cargo fmt --all --check
   cargo fmt --manifest-path fuzz/Cargo.toml --check
   tests/layers/check.py
+  tests/broken-rules/run.py --check
   tests/docs/links.py
   shellcheck .ci/*
   on '*.sh' shellcheck
@@ -118,12 +125,14 @@ lint() {
 
 lint_builds() {
   export CARGO_TARGET_DIR=$PWD/target/lint
-  cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
+  # Nothing here is run, so nothing is optimized.
+  local plain=(--config profile.dev.opt-level=0 --config profile.dev.debug=false --config 'profile.dev.package."*".opt-level=0')
+  cargo clippy "${plain[@]}" --quiet --locked --workspace --all-targets -- -D warnings
   # The fuzz targets keep no lock file, and start from the workspace's versions.
   cp Cargo.lock fuzz/
   cargo clippy --quiet --manifest-path fuzz/Cargo.toml -- -D warnings
   # A node without the lab builds, and holds none of the lab's hostile code.
-  cargo build --quiet --locked -p tallow --no-default-features
+  cargo build "${plain[@]}" --quiet --locked -p tallow --no-default-features
   if cargo tree --locked -p tallow --no-default-features -e normal | grep tallow-lab; then
     return 1
   fi

@@ -14,7 +14,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from run import ENGINE, ENGINE_TESTS, build
+from run import ENGINE, ENGINE_TESTS, build, is_chosen, parser_for
 from runs import COPY, ROOT, TALLOW
 
 SEEDS, TRIES = 420, 3
@@ -73,14 +73,21 @@ def logs_of_script(chosen: str, script: str) -> tuple[str, str]:
         return "".join(log.read_text() for log in Path(folder).rglob("*log") if log.is_file()), said.strip()
 
 
-def main() -> int:
-    build()
+def seeds_by_place() -> dict[str, list[str]]:
+    """The worlds that reach each posting. This is also the control."""
     listed, seeds = spoilt("list", TALLOW, "sim", "--seeds", str(SEEDS)), defaultdict(list)
     if false_alarm := ASSERTION.search(listed + spoilt("", *ENGINE_TESTS, "--", *BEYOND_THE_WORLD.values())):
         sys.exit(f"with nothing broken, a world says: {false_alarm[0]}")
     for place, seed in re.findall(r"^posting (\S+) seed (\d+)", listed, re.MULTILINE):
         seeds[place].append(seed)
-    places = postings()
+    return seeds
+
+
+def main() -> int:
+    arguments = parser_for(__doc__).parse_args()
+    build()
+    seeds = seeds_by_place() if is_chosen(arguments, is_real=False) else {}
+    places = {name: place for name, place in postings().items() if is_chosen(arguments, is_real=name in IN_SCRIPTS)}
 
     def verdict(trial: tuple[str, str]) -> str:
         name, fault = trial

@@ -2,10 +2,10 @@
 """Shows that the audit can fail: breaks one rule at a time, and expects a simulation or a drill to notice.
 
 The faults are patched into a copy of the tree under target/broken-rules, so no build of the product has them.
-All of them go into one build, and the variable TALLOW_BREAK chooses one. Name faults to run only those.
-With --check it only makes sure that every patch still applies, and with --build it only builds.
+All of them go into one build, and the variable TALLOW_BREAK chooses one.
 """
 
+import argparse
 import os
 import subprocess
 import sys
@@ -19,6 +19,17 @@ ENGINE = "crates/engine/src/"
 EDITS = [(file if file.startswith("crates/") else ENGINE + file, old, new) for file, old, new in PATCHES]
 ENGINE_TESTS = ["cargo", "test", "--quiet", "-p", "tallow-engine", "--lib", "--target-dir", "target"]
 PATCHED = {name for name, _, _ in EDITS} | set(PRELUDES)
+DRILLS = drill, drill_less_one_record
+
+
+def parser_for(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--clock", choices=["real", "simulated"], help="only the trials that run on this clock")
+    return parser
+
+
+def is_chosen(arguments: argparse.Namespace, is_real: bool) -> bool:
+    return arguments.clock in (None, "real" if is_real else "simulated")
 
 
 def patched(name: str, text: str) -> str:
@@ -62,20 +73,25 @@ def findings(fault: str, run: Run) -> list[str]:
 
 
 def main() -> int:
+    parser = parser_for(__doc__)
+    parser.add_argument("names", nargs="*", metavar="FAULT", help="run only these")
+    parser.add_argument("--check", action="store_true", help="only make sure that every patch still applies")
+    parser.add_argument("--build", action="store_true", help="only build")
+    arguments = parser.parse_args()
     check()
-    if sys.argv[1:] == ["--check"]:
+    if arguments.check:
         return 0
-    if sys.argv[1:] == ["--build"]:
-        build()
-        return 0
-    names = sys.argv[1:] or list(FAULTS)
+    names = arguments.names or list(FAULTS)
     if unknown := [name for name in names if name not in FAULTS]:
         sys.exit(f"there is no fault {unknown[0]!r}: choose from {', '.join(FAULTS)}")
     build()
+    if arguments.build:
+        return 0
+    names = [name for name in names if is_chosen(arguments, is_real=FAULTS[name].run in DRILLS)]
     controls = {FAULTS[name].run: name for name in names}
     trials = [("", run) for run in controls] + [(name, FAULTS[name].run) for name in names]
     # Drills run on the real clock, so they go first, one at a time.
-    said = {trial: findings(*trial) for trial in trials if trial[1] in (drill, drill_less_one_record)}
+    said = {trial: findings(*trial) for trial in trials if trial[1] in DRILLS}
     simulations = [trial for trial in trials if trial not in said]
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         said |= zip(simulations, pool.map(lambda trial: findings(*trial), simulations), strict=True)

@@ -22,14 +22,17 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
+from queue import Queue
 
 HERE = Path(__file__).resolve().parent
 # Each case has a loopback of its own, so all can use the same ports, and so can two runs at once.
 OWN_NETWORK = ["unshare", "--net", *["--map-root-user"] * (os.geteuid() != 0)]
 OWN_NETWORK += ["sh", "-c", 'ip link set lo up || exit 2; exec "$@"', "sh"]
 PORTS = "8000-31999"
-# Most cases only wait: they compute for a tenth of their time.
-JOBS_PER_CORE = 6
+# Most cases compute for a tenth of their time. More would fill the cores, and a node on full cores says `busy`.
+JOBS_PER_CORE = 5
+# A case of load has so many cores to itself, and the next is left idle.
+LOAD_CORES = 4
 # The seconds and the CPU seconds of the slow cases. `--record` writes it again.
 TIMES = HERE / "times.tsv"
 SLOW_S, HEAVY_CPU_S = 30, 8
@@ -50,6 +53,10 @@ ALONE = {
     "payments/closings-crawl-after-outage": "timed",
     "journal/standby-ready-before-its-index": "large",
     "scale/idle-peers-of-200-starve-core": "large",
+    # Each must place its flood before a packet expires.
+    "peers/mass-expiry-makes-fulfill-late": "large",
+    "peers/mass-expiry-makes-fulfill-late-own-node": "large",
+    "peers/mass-timeout-makes-fulfill-late": "large",
     "peers/crashes-halve-a-lanes-room": "timed",
     "peers/false-marks-and-notices": "timed",
     "requests/refund-after-many-payments-by-hand-freezes-node": "timed",
@@ -132,7 +139,12 @@ def expected_to_fail() -> set[str]:
     return {script for scripts in bugs.values() for script in scripts}
 
 
-def run(case: Case, control: bool) -> tuple[str, str, float]:
+def core_groups(cores: list[int]) -> list[list[int]]:
+    firsts = range(0, max(1, len(cores) - LOAD_CORES + 1), LOAD_CORES + 1)
+    return [cores[first : first + LOAD_CORES] for first in firsts]
+
+
+def run(case: Case, control: bool, cores: list[int]) -> tuple[str, str, float]:
     """The verdict, what the script printed, and the CPU seconds that it took with its children."""
     environment = os.environ | {
         "TALLOW_BIN": os.path.abspath(os.environ.get("TALLOW_BIN", "target/release/tallow")),
@@ -141,7 +153,7 @@ def run(case: Case, control: bool) -> tuple[str, str, float]:
         "PYTHONDONTWRITEBYTECODE": "1",
     }
     script = [str(HERE / f"{case.script}.py"), *case.options, *["--control"] * control]
-    command = [*OWN_NETWORK, sys.executable, "-uc", LAUNCH, *script]
+    command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *OWN_NETWORK, sys.executable, "-uc", LAUNCH, *script]
     with tempfile.TemporaryFile("w+") as output, tempfile.TemporaryDirectory() as folder:
         environment["TMPDIR"] = folder
         os.chmod(folder, 0o755)  # Some scripts run a process as another user.
@@ -162,10 +174,10 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("names", nargs="*", metavar="NAME")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all must hold")
-    cores = len(os.sched_getaffinity(0))
-    parser.add_argument("--jobs", type=int, default=JOBS_PER_CORE * cores, help="the most cases at a time")
+    cores = sorted(os.sched_getaffinity(0))
+    parser.add_argument("--jobs", type=int, default=JOBS_PER_CORE * len(cores), help="the most cases at a time")
     parser.add_argument("--size", choices=[*SIDE_BY_SIDE, "large", "timed", "load"], help="only one kind")
-    parser.add_argument("--part", default="1-1", metavar="N-M", help="only the Nth of every M cases")
+    parser.add_argument("--quick", action="store_true", help="leave out the slow cases, which times.tsv lists")
     parser.add_argument("--record", action="store_true", help="update the times by which cases are scheduled")
     arguments = parser.parse_args()
     if arguments.jobs < 1:
@@ -179,9 +191,9 @@ def main() -> int:
     def is_open(case: Case) -> bool:
         return bool({case.script, str(case)} & excused)
 
-    def judge(case: Case) -> str:
+    def judge(case: Case, cores: list[int] = cores) -> str:
         began = time.monotonic()
-        verdict, output, cpu = run(case, arguments.control)
+        verdict, output, cpu = run(case, arguments.control, cores)
         times[str(case)] = (time.monotonic() - began, cpu)
         is_excused = is_open(case) and "--control" not in case.options and verdict != "NOT RUN"
         outcome = "open" if is_excused else "passed" if verdict == "holds" else "FAILED"
@@ -189,23 +201,35 @@ def main() -> int:
         print(f"{outcome:7}{verdict:8}{case} ({time.monotonic() - began:.0f} s, {cpu:.0f} of CPU): {said}", flush=True)
         return outcome
 
+    groups: Queue[list[int]] = Queue()
+    for group in core_groups(cores):
+        groups.put(group)
+
+    def judge_on_own_cores(case: Case) -> str:
+        group = groups.get()
+        outcome = judge(case, group)
+        groups.put(group)
+        return outcome
+
     chosen = cases(set(arguments.names))
     chosen += dict.fromkeys(Case(case.script, (*case.options, "--control")) for case in chosen if is_open(case))
     chosen.sort(key=lambda case: times.get(str(case), (0, 0)), reverse=True)
     chosen = [case for case in chosen if arguments.size in (None, case.size)]
-    part, parts = map(int, arguments.part.split("-"))
-    chosen = chosen[part - 1 :: parts]
+    chosen = [case for case in chosen if not (arguments.quick and str(case) in times)]
     usual = [case for case in chosen if not case.is_alone]
     heavy = [case for case in usual if times.get(str(case), (0, 0))[1] >= HEAVY_CPU_S]
     # Most cases only wait. Each of those that compute has a core, and a third of the cores is left to the rest.
-    workers = max(1, cores * 2 // 3)
+    workers = max(1, len(cores) * 2 // 3)
     others = max(1, arguments.jobs - min(workers, len(heavy), arguments.jobs // 2))
     with ThreadPoolExecutor(workers) as computing, ThreadPoolExecutor(others) as waiting:
         outcomes = [computing.map(judge, heavy), waiting.map(judge, [case for case in usual if case not in heavy])]
     counts = Counter(chain(*outcomes))
-    counts.update(judge(case) for case in chosen if case.is_alone)
+    counts.update(judge(case) for case in chosen if case.is_alone and case.size != "load")
+    with ThreadPoolExecutor(groups.qsize()) as loading:
+        counts.update(loading.map(judge_on_own_cores, [case for case in chosen if case.size == "load"]))
     if arguments.record:
-        kept = [(case, *times[case]) for case in map(str, cases(set())) if case in times]
+        known = set(map(str, cases(set())))
+        kept = [(case, *times[case]) for case in sorted(times) if case.removesuffix(" --control") in known]
         slow = [(case, wall, cpu) for case, wall, cpu in kept if wall >= SLOW_S or cpu >= HEAVY_CPU_S]
         TIMES.write_text("".join(f"{case}\t{wall:.0f}\t{cpu:.0f}\n" for case, wall, cpu in slow))
     print(f"{counts['passed']} passed, {counts['FAILED']} failed, {counts['open']} expected to fail")
