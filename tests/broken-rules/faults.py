@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from runs import Run, drill, drill_less_one_record, sim, sim_on_seeds, sweep
+from runs import Run, drill, drill_less_one_record, drill_with_changes, sim, sim_on_seeds, sweep
 
 THIEVES, DENY = sim("thieves.toml"), sim("deny.toml")
 CALM, RESTARTS, RELEASES = sim("calm.toml"), sim("quick-restarts.toml"), sim("releases.toml")
@@ -42,6 +42,7 @@ FAULTS = {
     "makers-give-more-than-they-take": Fault("flow", CALM),
     "receivers-credit-more-than-came": Fault("flow", CALM),
     "relays-keep-more-than-their-fee": Fault("fee", CALM),
+    "relays-keep-their-first-fee": Fault("fee:", drill_with_changes),
     "slip-ninety-times-as-far": Fault("P3", CALM),
     "pay-half-and-call-it-whole": Fault("P7", CALM),
     "a-vote-for-every-key": Fault("P3", sim("many-makers.toml")),
@@ -355,6 +356,14 @@ PATCHES = [
             }
         }
         $0""",
+    ),
+    (
+        "switch/forward.rs",
+        "let net = if relays { parts.settings.fee_ppm.take_from(taken) } else { taken };",
+        """$0
+        static FIRST_FEE: std::sync::OnceLock<tallow_money::Ppm> = std::sync::OnceLock::new();
+        let first = FIRST_FEE.get_or_init(|| parts.settings.fee_ppm);
+        let net = if relays && crate::broken("relays-keep-their-first-fee") { first.take_from(taken) } else { net };""",
     ),
     (
         "switch/forward.rs",

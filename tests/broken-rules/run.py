@@ -12,14 +12,14 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from faults import FAULTS, PATCHES, PRELUDES
-from runs import COPY, ROOT, Run, drill, drill_less_one_record, sweep
+from runs import COPY, ROOT, Run, drill, drill_less_one_record, drill_with_changes, sweep
 
 # The engine's files are named from its src folder, and all others from the root.
 ENGINE = "crates/engine/src/"
 EDITS = [(file if file.startswith("crates/") else ENGINE + file, old, new) for file, old, new in PATCHES]
 ENGINE_TESTS = ["cargo", "test", "--quiet", "-p", "tallow-engine", "--lib", "--target-dir", "target"]
 PATCHED = {name for name, _, _ in EDITS} | set(PRELUDES)
-DRILLS = drill, drill_less_one_record
+DRILLS = drill, drill_less_one_record, drill_with_changes
 
 
 def parser_for(description: str | None) -> argparse.ArgumentParser:

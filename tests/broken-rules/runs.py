@@ -72,6 +72,11 @@ def drill(environment: dict[str, str]) -> str:
         return finish(start(environment, folder, "drill", CALM, "--dir", "run"))
 
 
+def drill_with_changes(environment: dict[str, str]) -> str:
+    with TemporaryDirectory() as folder:
+        return finish(start(environment, folder, "drill", CALM, "--set", "network.changes_per_s=20", "--dir", "run"))
+
+
 def drill_less_one_record(environment: dict[str, str]) -> str:
     """Three machines on loopback, of which the last one's record is lost."""
     with TemporaryDirectory() as folder, ExitStack() as claims:

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Minimum, Mode, Order};
+use tallow_engine::{Minimum, Mode, Order, PaymentState};
 use tallow_money::{Amount, Ppm, Round, Total};
 
 use crate::plan::{Plan, Process, Target, customer};
@@ -75,6 +75,15 @@ impl Payment {
         format!("{}{}", if self.whole { 'w' } else { 's' }, self.number)
     }
 
+    pub fn number_in(key: &str) -> Option<u64> {
+        key.get(1..)?.parse().ok()
+    }
+
+    /// Its sender and number.
+    pub fn id(&self) -> (usize, u64) {
+        (self.sender, self.number)
+    }
+
     pub fn order(&self, plan: &Plan) -> Order {
         let slippage = Minimum::Slippage(Ppm(plan.scenario.traffic.slippage_ppm));
         // A receiver that lies in its totals gets the orders that depend on them most.
@@ -101,8 +110,9 @@ impl Payment {
         }
     }
 
-    /// How many of its packets went through, if the sender was charged `sent`.
-    pub fn packets_in(&self, sent: Total) -> u32 {
+    /// How many of its packets have arrived to stay. A sender is charged for those that are coming back too.
+    pub fn packets_in(&self, told: &tallow_engine::Payment) -> u32 {
+        let sent = if comes_back(told) { Total::ZERO } else { told.sent };
         (sent.saturating_amount().min(self.amount()).0 / self.packet.0) as u32
     }
 
@@ -143,6 +153,10 @@ impl Payment {
     pub fn hubs(&self, plan: &Plan) -> [Process; 2] {
         [self.sender, self.receiver].map(|end| Process::Hub(plan.home(end).hub))
     }
+}
+
+pub fn comes_back(told: &tallow_engine::Payment) -> bool {
+    told.returned.is_some() || matches!(told.state, PaymentState::Returning | PaymentState::Returned)
 }
 
 fn log_uniform(least: f64, most: f64, rng: &mut ChaCha8Rng) -> f64 {

@@ -8,10 +8,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tallow_ledger::{Balance, Hold, HoldId, Movement, Order};
 use tallow_money::{Name, Round, Total};
 use tallow_wire::{PublicKey, encode, sha256};
 
+use crate::firm;
 use crate::hostile::war_chest;
 use crate::plan::{Plan, Process, WARM_UP, customer};
 use crate::traffic::Traffic;
@@ -32,9 +34,17 @@ pub struct Treasury {
     credited: BTreeMap<usize, Total>,
     traffic: Traffic,
     refills: u32,
-    hub: usize,
-    /// What lay in the hub's holds, at each reading in the measured time.
-    locked_usd: Vec<f64>,
+    /// Those in the measured time.
+    readings: Vec<Funds>,
+}
+
+/// The money that nodes have at one hub.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Funds {
+    /// In holds.
+    pub locked_usd: f64,
+    /// In holds and accounts, with what they keep for their customers.
+    pub all_usd: f64,
 }
 
 struct Account {
@@ -62,7 +72,9 @@ impl Account {
 /// A maker that must have room for a world's scripts also has the money to pay them out.
 fn opening_money(plan: &Plan, node: usize, method: usize) -> Total {
     let scripts_usd = if plan.nodes[node].is_maker() { plan.scripts_usd } else { 0.0 };
+    let is_firm = plan.scenario.traffic.remittances && method == plan.nodes[node].home;
     plan.opening_balance(node, method)
+        + if is_firm { firm::working_money(plan, node) } else { Total::ZERO }
         + war_chest(plan, node, method)
         + plan.methods[method].worth(scripts_usd)
 }
@@ -84,8 +96,7 @@ impl Treasury {
             credited: customers.clone().map(|node| (node, plan.float(node))).collect(),
             traffic: Traffic::new(plan, customers),
             refills: 0,
-            hub,
-            locked_usd: Vec::new(),
+            readings: Vec::new(),
         }
     }
 
@@ -163,21 +174,30 @@ impl Treasury {
         self.accounts.iter().filter_map(movement).collect()
     }
 
-    /// Takes a reading of the hub's holds. One that falls outside the measured time counts only while there is
+    /// Takes a reading of the hub's ledger. One that falls outside the measured time counts only while there is
     /// no other, so that even the shortest run has one.
-    pub fn observe(&mut self, plan: &Plan, at: Duration, holds: impl IntoIterator<Item = (HoldId, Hold)>) {
-        if at < WARM_UP || at > plan.end() && !self.locked_usd.is_empty() {
+    pub fn observe(
+        &mut self,
+        plan: &Plan,
+        at: Duration,
+        balances: impl IntoIterator<Item = (AccountId, Balance)>,
+        holds: impl IntoIterator<Item = (HoldId, Hold)>,
+    ) {
+        if at < WARM_UP || at > plan.end() && !self.readings.is_empty() {
             return;
         }
-        let kept_here = plan.methods.iter().filter(|method| method.hub == self.hub);
-        let methods: BTreeMap<_, _> = kept_here.map(|method| (method.name.asset(), method)).collect();
-        self.locked_usd
-            .push(holds.into_iter().map(|(id, hold)| methods[&id.asset].in_usd(hold.locked())).sum());
+        let usd = |id, amount| Some(plan.methods[self.accounts.get(&id)?.method].in_usd(amount));
+        let locked = holds.into_iter().filter_map(|(id, hold)| usd((id.payer, id.asset), hold.locked()));
+        let locked_usd: f64 = locked.sum();
+        let available_usd: f64 = balances.into_iter().filter_map(|(id, it)| usd(id, it.available)).sum();
+        self.readings.push(Funds { locked_usd, all_usd: locked_usd + available_usd });
     }
 
-    pub fn mean_locked_usd(&self) -> Option<f64> {
-        let readings = &self.locked_usd;
-        (!readings.is_empty()).then(|| readings.iter().sum::<f64>() / readings.len() as f64)
+    pub fn mean_funds(&self) -> Option<Funds> {
+        let readings = &self.readings;
+        let mean = |part: fn(&Funds) -> f64| readings.iter().map(part).sum::<f64>() / readings.len() as f64;
+        (!readings.is_empty())
+            .then(|| Funds { locked_usd: mean(|it| it.locked_usd), all_usd: mean(|it| it.all_usd) })
     }
 
     /// By node: all that its customer has been given.
@@ -210,7 +230,7 @@ pub fn surplus(plan: &Plan, node: usize, balance: Total, keep: Total) -> Option<
     Some(amount.round_to(plan.home(node).decimals, Round::Down)).filter(|&amount| amount > Total::ZERO)
 }
 
-pub(crate) fn order(purpose: &str, what: impl serde::Serialize, movement: Movement) -> Order {
+pub(crate) fn order(purpose: &str, what: impl Serialize, movement: Movement) -> Order {
     let key = *sha256(&encode(&(purpose, what))).first_chunk().expect("a hash is longer than a key");
     Order::Move { key, movement }
 }

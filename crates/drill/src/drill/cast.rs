@@ -17,11 +17,12 @@ use tallow_engine::Engine;
 use tallow_journal::{FileId, Write};
 use tallow_lab::hostile::{self, Brief};
 use tallow_lab::layer::Layered;
-use tallow_lab::plan::{Condition, Episode, Instance, Process};
+use tallow_lab::plan::{Churn, Condition, Episode, Instance, Process};
 use tallow_lab::scenario::Disk;
 use tallow_lab::shortage::{self, Split, Terms};
 use tallow_lab::timing::{Follower, Note, Sampling};
 use tallow_lab::witness::Witness;
+use tallow_money::Ppm;
 use tallow_net::{Sockets, Transport};
 use tallow_server::config::{Config, NodeConfig, read_key};
 use tallow_server::storage::{Device, Files};
@@ -48,6 +49,8 @@ pub struct Script {
     shortage: Option<Terms>,
     traffic_ends: Duration,
     sampling: Option<Sampling>,
+    /// For a node that may move between hosts: the fees that its operator sets, in order.
+    later_fees: Option<Vec<Ppm>>,
 }
 
 pub fn arguments(_: Process, folder: &ProcessFolder) -> Vec<OsString> {
@@ -61,6 +64,11 @@ fn script_file(folder: &ProcessFolder) -> PathBuf {
 /// It lies outside the data folder, so that no fault of the disk reaches it.
 pub fn witness_file(folder: &ProcessFolder) -> PathBuf {
     folder.0.join("witness")
+}
+
+/// Where a node may move between hosts, this has a witness's file for each of its lives on this one.
+pub fn lives_folder(folder: &ProcessFolder) -> PathBuf {
+    folder.0.join("lives")
 }
 
 pub fn meter_file(folder: &ProcessFolder) -> PathBuf {
@@ -102,7 +110,12 @@ pub fn starts(mesh: &Mesh) -> Vec<(WallTime, Instance)> {
 }
 
 impl Script {
-    pub fn new(Mesh { plan, sampling, .. }: &Mesh, instance: Instance) -> Self {
+    /// `churn` is the plan's.
+    pub fn new(
+        Mesh { plan, sampling, .. }: &Mesh,
+        churn: &[(Duration, usize, Churn)],
+        instance: Instance,
+    ) -> Self {
         let process = instance.process;
         let (others, brief): (Vec<_>, _) = match process {
             Process::Mirror(_) => Default::default(),
@@ -119,6 +132,10 @@ impl Script {
             others.into_iter().map(|other| (plan.public_key(other), plan.round_trip(process, other) / 2));
         let shortage = if let Process::Node(node) = process { Terms::new(plan, node) } else { None };
         let episodes = plan.schedule.episodes_of(instance);
+        let fees = churn.iter().filter_map(|change| match *change {
+            (_, node, Churn::Fee(fee)) if Process::Node(node) == process => Some(fee),
+            _ => None,
+        });
         Self {
             process,
             episodes,
@@ -127,6 +144,7 @@ impl Script {
             shortage,
             traffic_ends: plan.end(),
             sampling: *sampling,
+            later_fees: plan.nodes_move().then(|| fees.collect()),
         }
     }
 
@@ -139,7 +157,8 @@ impl Script {
 pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
     let (notes, folder) = (Notes::in_run(&folder.join("..")), ProcessFolder(folder.into()));
     let script = fs::read(script_file(&folder)).context("this is not the folder of a drilled process")?;
-    let Script { process, episodes, delays, brief, shortage, traffic_ends, sampling } = decode(&script)?;
+    let Script { process, episodes, delays, brief, shortage, traffic_ends, sampling, later_fees } =
+        decode(&script)?;
     let cues = Arc::new(Cues::new(episodes, notes));
     let (config, harness) =
         (folder.config(), Drilled { cues: cues.clone(), delays, starts: starts_file(&folder) });
@@ -169,7 +188,18 @@ pub fn run_drilled(folder: &Path) -> anyhow::Result<()> {
                 }
                 None => node,
             };
-            let witness = witness.kept_in(&witness_file(&folder), move || has_standby || may_be_killed());
+            let (witness, file) = match later_fees {
+                Some(later) => {
+                    fs::create_dir_all(lives_folder(&folder))?;
+                    let name = format!("{}-{}", wall_time().0, std::process::id());
+                    (
+                        witness.with_fees([vec![settings.fee_ppm], later].concat()),
+                        lives_folder(&folder).join(name),
+                    )
+                }
+                None => (witness, witness_file(&folder)),
+            };
+            let witness = witness.kept_in(&file, move || has_standby || may_be_killed());
             Ok(Layered::new(Metered::new(witness, &meter_file(&folder))?, node))
         }),
     }

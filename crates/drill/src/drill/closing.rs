@@ -1,7 +1,6 @@
 //! Customers' payouts, and the end of a drill: all is paid out and settled, and the evidence is collected.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,15 +8,14 @@ use anyhow::{Context, ensure};
 use futures_util::{StreamExt, stream};
 use tallow_engine::{Payout, PeerView, Status};
 use tallow_lab::audit::Evidence;
+use tallow_lab::firm::QUOTE_S;
 use tallow_lab::hostile::Brief;
 use tallow_lab::plan::{PlannedMethod, Process, customer};
 use tallow_lab::treasury::surplus;
-use tallow_lab::witness::Witness;
 use tallow_money::{Round, Total};
 use tallow_server::api::{Freeze, NewPayout};
 use tokio::time::sleep;
 
-use super::cast::{split_file, witness_file};
 use crate::mesh::{Mesh, Stage};
 
 const AT_ONCE: usize = 16;
@@ -88,12 +86,13 @@ fn is_lost(mesh: &Mesh, method: &PlannedMethod) -> bool {
     mesh.roll.is_gone(mesh.plan.host_of_clients(Process::Hub(method.hub)))
 }
 
-async fn is_paid_out(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
+/// No firm quote is open after `quotes_end`.
+async fn is_paid_out(mesh: &Mesh, node: usize, quotes_end: Duration) -> anyhow::Result<()> {
     if is_lost(mesh, mesh.plan.home(node)) {
         return Ok(());
     }
     if mesh.plan.scenario.traffic.remittances {
-        super::remittances::are_settled(mesh, node).await?;
+        super::remittances::are_settled(mesh, node, quotes_end).await?;
     }
     ensure!(!pay_out(mesh, node, Total::ZERO).await?, "its customer still has money to pay out");
     let status: Status = mesh.ask(node, |api| api.get("/v1/status")).await?;
@@ -158,12 +157,14 @@ async fn stop_payments(mesh: &Mesh) -> BTreeMap<usize, anyhow::Error> {
 /// and takes down their books and balances. Gives the honest nodes that did not get that far, and why.
 pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
     let mut failed = stop_payments(mesh).await;
-    let (paid, unpaid) = on_each(mesh.nodes().collect(), async |node| is_paid_out(mesh, node).await).await;
+    let quotes_end = mesh.clock.now() + Duration::from_secs(QUOTE_S.into()) + PAUSE;
+    let (paid, unpaid) =
+        on_each(mesh.nodes().collect(), async |node| is_paid_out(mesh, node, quotes_end).await).await;
     failed.extend(unpaid);
     let nodes = Vec::from_iter(paid.into_keys());
     on_each(nodes.clone(), async |node| is_at_rest(mesh, node).await).await;
     let (statements, silent) = on_each(nodes, async |node| {
-        is_paid_out(mesh, node).await?;
+        is_paid_out(mesh, node, quotes_end).await?;
         let status: Status = mesh.ask(node, |api| api.get("/v1/status")).await?;
         Ok((books(mesh, node).await?, mesh.balance(node).await?, status.copy_limits))
     })
@@ -185,27 +186,4 @@ pub async fn settle(mesh: &Mesh, evidence: &mut Evidence) -> Vec<String> {
     failed.extend(silent);
     failed.retain(|&node, _| !mesh.plan.schedule.is_hostile(node));
     failed.into_iter().map(|(node, error)| format!("P6: node{node} did not pay out: {error:#}")).collect()
-}
-
-/// The nodes must have stopped.
-pub fn hear_witnesses(mesh: &Mesh, evidence: &mut Evidence) -> anyhow::Result<()> {
-    for node in mesh.own_nodes() {
-        let folder = mesh.folder.of(Process::Node(node));
-        let witness =
-            Witness::new(&folder.planned_settings()?, &Brief::default()).read(&witness_file(&folder));
-        let witness = witness.with_context(|| format!("cannot read the witness of node{node}"))?;
-        evidence.add_witness(&mesh.plan, node, &witness);
-        if let Ok(split) = fs::read(split_file(&folder)) {
-            evidence.split.merge(tallow_wire::decode(&split)?);
-        }
-        evidence.add_prices(&mesh.plan, &mesh.market, mesh.clock.epoch(), node, &witness);
-    }
-    Ok(())
-}
-
-/// A witness's file is never synced, so what a power cut leaves of it proves nothing.
-pub fn dismiss_witnesses(mesh: &Mesh) {
-    for node in mesh.own_nodes() {
-        fs::remove_file(witness_file(&mesh.folder.of(Process::Node(node)))).ok();
-    }
 }

@@ -133,7 +133,7 @@ async fn remit(mesh: &Mesh, record: &mut Record) -> anyhow::Result<usize> {
     let order = Order { packet: None, ..payment.order_for(plan, &firm.quote) };
     println!(
         "\n   Checked    node{receiver} confirms that the account is {}'s.",
-        order.payee.as_ref().context("no payee")?
+        tallow_lab::firm::holder(receiver)
     );
     println!(
         "   Quoted     exactly {}, or nothing at all.",

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use tallow_engine::{Engine, Output, Request};
+use tallow_engine::{Engine, Output, Request, Ticket};
 use tallow_lab::layer::{Layer, Verdict, Wire};
 use tallow_wire::{Conn, NetEvent, Now, Time, WallTime};
 
@@ -48,6 +48,8 @@ pub fn spent(path: &Path, within: &Range<WallTime>) -> Option<Duration> {
     Some(Duration::from_micros(periods.map(|[_, micros]| micros).sum()))
 }
 
+// A hook that is left out here would never reach the layer.
+#[deny(clippy::missing_trait_methods)]
 impl<L: Layer> Layer for Metered<L> {
     fn start(&mut self) {
         self.layer.start();
@@ -55,6 +57,10 @@ impl<L: Layer> Layer for Metered<L> {
 
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
         self.timed(|layer| layer.inbound(wire, event))
+    }
+
+    fn handing(&mut self, node: &dyn Engine) {
+        self.timed(|layer| layer.handing(node));
     }
 
     fn handled(&mut self, now: Now, node: &dyn Engine) {
@@ -67,6 +73,10 @@ impl<L: Layer> Layer for Metered<L> {
 
     fn request(&mut self, wire: &mut Wire<'_>, request: &mut Request) {
         self.layer.request(wire, request);
+    }
+
+    fn asking(&mut self, ticket: Ticket, request: &Request, node: &dyn Engine) {
+        self.layer.asking(ticket, request, node);
     }
 
     fn output(&mut self, output: &Output) -> Verdict {

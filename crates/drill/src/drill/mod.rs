@@ -3,6 +3,7 @@
 //! Each machine launches its share, offers its own nodes' payments, runs the treasury at its own hubs, applies
 //! the faults that fall on it, and ends with a [`Record`].
 
+mod backend;
 mod cast;
 mod churn;
 mod closing;
@@ -21,6 +22,7 @@ mod record;
 mod remittances;
 mod treasurer;
 mod usage;
+mod witnesses;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -146,6 +148,7 @@ impl Drill {
         }
         // Now, because standbys take over as the other machines stop their nodes.
         self.record.starts = cast::starts(&mesh);
+        let lives = witnesses::Lives::list(&mesh);
         self.record.last_words = mesh.roll.last_words();
         // Another machine's customers may still need the instances that are here.
         tokio::select! {
@@ -157,12 +160,7 @@ impl Drill {
         mesh.children()
             .kill(&Vec::from_iter(mesh.instances().filter(|it| matches!(it.process, Process::Node(_)))));
         self.record.seen.notes = cast::timing_notes(&mesh);
-        if rejoined.is_none() {
-            closing::hear_witnesses(&mesh, &mut self.record.evidence)?;
-            let measured = self.record.run.start + WARM_UP..self.record.run.start + mesh.plan.end();
-            let meters = mesh.own_nodes().map(|node| cast::meter_file(&mesh.folder.of(Process::Node(node))));
-            self.record.witness_time = meters.map(|path| meter::spent(&path, &measured)).sum();
-        }
+        witnesses::hear(&mesh, lives, &mut self.record)?;
         self.record.evidence.senders_heard.extend(mesh.nodes());
         self.read_ledgers().await
     }
@@ -186,7 +184,8 @@ impl Drill {
     async fn rejoin(&mut self, start: WallTime) -> anyhow::Result<Duration> {
         self.say(&format!("rejoining the run, {:.1?} after its start", wall_time().since(start)));
         self.set_start(start)?;
-        closing::dismiss_witnesses(&self.mesh);
+        self.record.has_rejoined = true;
+        witnesses::dismiss(&self.mesh);
         self.launch().await?;
         for node in self.mesh.nodes() {
             tokio::spawn(renew_token(self.mesh.clone(), node));
@@ -198,8 +197,9 @@ impl Drill {
         let mesh = &self.mesh;
         self.say(&format!("starting {} processes", mesh.instances().count()));
         mesh.configure()?;
+        let churn = mesh.plan.churn();
         for instance in mesh.instances() {
-            Script::new(mesh, instance).write(&mesh.folder.of(instance))?;
+            Script::new(mesh, &churn, instance).write(&mesh.folder.of(instance))?;
         }
         self.treasurers = mesh.hubs().map(|hub| Treasurer::spawn(mesh, hub)).collect::<Result<_, _>>()?;
         mesh.launch(until(|| mesh.clock.is_set() || self.treasurers.iter().all(Treasurer::has_opened))).await
@@ -217,7 +217,7 @@ impl Drill {
     async fn traffic_and_settlement(&mut self, rejoined: Option<Duration>) -> anyhow::Result<()> {
         let mesh = self.mesh.clone();
         self.say("offering traffic");
-        let threads = load::offer(&mesh, rejoined)?;
+        let mut threads = load::offer(&mesh, rejoined)?;
         for node in mesh.nodes() {
             tokio::spawn(closing::keep_paying_out(mesh.clone(), node));
         }
@@ -226,8 +226,8 @@ impl Drill {
         self.measure(rejoined.is_some()).await;
         self.record.seen.usage = usage.await??;
         self.say("waiting for the last answers");
-        for thread in threads {
-            let progress = thread.await??;
+        for thread in &mut threads {
+            let progress = thread.progress().await?;
             self.record.tally.merge(&progress.tally);
             self.record.evidence.merge(progress.evidence);
             self.record.seen.waits.merge(progress.waits);
@@ -239,6 +239,8 @@ impl Drill {
             .await
             .ok();
         mesh.roll.meet(Stage::Drained).await;
+        // Until now, their backends had other machines' remittances to pay out.
+        drop(threads);
         self.say("paying out and settling");
         let unsettled = closing::settle(&mesh, &mut self.record.evidence).await;
         self.record.violations.extend(unsettled.into_iter().take(MAX_LISTED));

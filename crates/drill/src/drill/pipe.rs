@@ -1,11 +1,15 @@
 //! A batch request that stays open, for callers that each wait for their own line's outcome.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tallow_server::api::{Client, ClientError, Outcome};
 use tokio::sync::{mpsc, oneshot};
+
+/// After a failure. The lines that come meanwhile fail with it, so that they do not each dial a node that is down.
+const PAUSE: Duration = Duration::from_millis(50);
 
 type Asked<L> = (L, oneshot::Sender<Outcome>);
 
@@ -18,6 +22,8 @@ impl<L: Serialize + Send + 'static> Pipe<L> {
         tokio::spawn(async move {
             while let Some(first) = asked.recv().await {
                 carry(&api, &path, first, &mut asked).await;
+                tokio::time::sleep(PAUSE).await;
+                while asked.try_recv().is_ok() {}
             }
         });
         Self(sender)

@@ -44,7 +44,15 @@ struct Ending {
 
 impl Progress {
     pub fn open(&mut self, payment: Payment) {
-        self.open.insert((payment.sender, payment.number), payment);
+        self.open.insert(payment.id(), payment);
+    }
+
+    pub fn is_open(&self, payment: &Payment) -> bool {
+        self.open.contains_key(&payment.id())
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.open.is_empty()
     }
 
     pub fn still_open(&self) -> impl Iterator<Item = Payment> {
@@ -60,7 +68,7 @@ impl Progress {
         let code = failure.map(|failure| failure.code.clone()).unwrap_or_default();
 
         let cost_ppm = mesh.market.cost_ppm(&mesh.plan, &payment, told.sent, told.delivered);
-        let fulfilled = payment.packets_in(told.sent);
+        let fulfilled = payment.packets_in(told);
         self.end(
             payment,
             Ending {
@@ -92,7 +100,7 @@ impl Progress {
     }
 
     fn end(&mut self, payment: Payment, ending: Ending) {
-        self.open.remove(&(payment.sender, payment.number));
+        self.open.remove(&payment.id());
         self.uncounted.push_back((payment, ending));
     }
 

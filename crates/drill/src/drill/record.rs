@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use miniz_oxide::deflate::compress_to_vec_zlib;
 use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
 use serde::{Deserialize, Serialize};
-use tallow_lab::audit::{Evidence, conclude};
+use tallow_lab::audit::{Evidence, Life, conclude};
 use tallow_lab::plan::{Instance, Plan, Process};
 use tallow_lab::report::{
     Cpu, Gauges, Histogram, LostMachine, Memory, Report, Tally, judge_takeovers, list_takeovers,
@@ -19,7 +19,7 @@ use tallow_wire::{WallTime, decode, encode};
 
 use crate::mesh::LastWords;
 
-const HEADER: &[u8] = b"tallow drill record 7\n";
+const HEADER: &[u8] = b"tallow drill record 8\n";
 const COMPRESSION: u8 = 6;
 const LARGEST: usize = 1 << 30;
 
@@ -29,6 +29,9 @@ pub struct Record {
     pub machine: usize,
     pub tally: Tally,
     pub evidence: Evidence,
+    /// By node, where nodes may move between hosts.
+    pub lives: BTreeMap<usize, Vec<Life>>,
+    pub has_rejoined: bool,
     /// What went wrong that the evidence does not show.
     pub violations: Vec<String>,
     /// When each instance first committed as a primary.
@@ -101,7 +104,10 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
         machines.filter(|&machine| records.iter().all(|record| record.machine != machine)).collect();
     // Any of these may have taken over. A machine that was destroyed by plan has told its takeovers in its beacons.
     let unplanned = absent.iter().filter(|machine| plan.loss_of(**machine).is_none());
-    let unheard = Vec::from_iter(unplanned.flat_map(|machine| plan.instances_on(*machine)));
+    let rejoined = records.iter().filter(|record| record.has_rejoined).map(|record| &record.machine);
+    let mut unheard =
+        Vec::from_iter(unplanned.chain(rejoined).flat_map(|machine| plan.instances_on(*machine)));
+    unheard.extend(absent.iter().flat_map(|machine| plan.processes_on(*machine)).map(Instance::from));
     let start_up = records.iter().filter_map(|record| record.start_up).max();
     let sum = |time: fn(&Record) -> Option<Duration>| {
         records.iter().map(time).sum::<Option<Duration>>().filter(|_| absent.is_empty())
@@ -111,6 +117,7 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     let mut all = Record::default();
     for (machine, words) in last_words(&records) {
         all.cores += words.cores;
+        unheard.extend(words.starts.iter().map(|(_, instance)| instance));
         all.starts.extend(words.starts);
         let had_clients =
             |process| !matches!(process, Process::Mirror(_)) && plan.host_of_clients(process) == machine;
@@ -121,6 +128,7 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
         seen.push((record.machine, record.seen));
         all.tally.merge(&record.tally);
         all.evidence.merge(record.evidence);
+        record.lives.into_iter().for_each(|(node, lives)| all.lives.entry(node).or_default().extend(lives));
         all.violations.extend(record.violations);
         all.cores += record.cores;
         all.starts.extend(record.starts);
@@ -151,11 +159,9 @@ pub fn report(plan: &Plan, records: Vec<Record>) -> Report {
     let starts = Vec::from_iter(all.starts.iter().map(|(at, instance)| (at.since(all.run.start), *instance)));
     (report.failover_ms, report.needless_takeovers) = judge_takeovers(plan, &starts);
     report.takeovers_s = list_takeovers(&starts);
-    let served = starts.iter().map(|(_, instance)| *instance).chain(unheard);
-    for instance in served.filter(|instance| plan.nodes_move() && instance.number > 1) {
-        if let Process::Node(node) = instance.process {
-            all.evidence.dismiss_witness(node);
-        }
+    for (node, lives) in all.lives {
+        let are_all = unheard.iter().all(|instance| instance.process != Process::Node(node));
+        all.evidence.add_lives(plan, node, lives, are_all);
     }
     conclude(plan, &all.evidence, &mut report);
     report.audit.violations.extend(all.violations);

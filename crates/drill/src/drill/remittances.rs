@@ -1,13 +1,11 @@
 //! Each node's customer as a remittance firm: it checks payees, pays firm quotes, and pays out what it receives.
 
-use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use tallow_engine::business::{Budget, Id};
-use tallow_lab::firm::{CLERK, HOLDER, QUOTE_S, budget, payee, reference};
+use tallow_lab::firm::{CLERK, QUOTE_S, budget, holder, reference};
 use tallow_lab::plan::{Plan, customer};
 use tallow_lab::traffic::Payment;
 use tallow_money::Total;
@@ -15,13 +13,9 @@ use tallow_server::api::{
     AccountHolder, CheckedQuote, Client, ClientError, Destination, NewBudget, NewFirmQuote, PaidOut,
     PayingOut, PayoutStep, ReviewPage, Taking,
 };
-use tokio::time::sleep;
 
 use super::pipe::Pipe;
 use crate::mesh::Mesh;
-
-/// Between a backend's looks at its list.
-const POLL: Duration = Duration::from_millis(250);
 
 fn path(rest: &str) -> String {
     format!("/v1/accounts/{}/{rest}", customer())
@@ -38,17 +32,25 @@ pub async fn set_budget(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
 
 pub async fn set_paying_out(mesh: &Mesh, node: usize, pays_out: bool) -> anyhow::Result<()> {
     mesh.ask(node, |api| async {
-        api.put::<()>(&path("holder"), &AccountHolder { holder: Some(HOLDER.into()) }).await?;
+        api.put::<()>(&path("holder"), &AccountHolder { holder: Some(holder(node)) }).await?;
         api.put(&path("paying-out"), &PayingOut { pays_out }).await
     })
     .await
 }
 
+pub fn payout_steps(id: Id) -> [PayoutStep; 2] {
+    let (take, paid_out) = (Taking { key: CLERK.into(), amount: None }, PaidOut { reference: reference(id) });
+    [
+        PayoutStep { id, take: Some(take), paid_out: None },
+        PayoutStep { id, take: None, paid_out: Some(paid_out) },
+    ]
+}
+
 /// The batches that a firm keeps open at its node.
 pub struct Firm {
-    api: Client,
+    pub api: Client,
     quotes: Pipe<NewFirmQuote>,
-    steps: Pipe<PayoutStep>,
+    pub steps: Pipe<PayoutStep>,
 }
 
 impl Firm {
@@ -66,16 +68,16 @@ impl Firm {
             deliver: None,
             expires_in_s: Some(QUOTE_S),
             unfunded: false,
-            payee: Some(payee()),
+            payee: Some(payment.payee()),
         };
         Ok(*self.quotes.ask(new).await?.quote.expect("a line that is not refused has its quote"))
     }
 
     pub async fn hand_over(&self, id: Id) -> Result<(), ClientError> {
-        let take = Some(Taking { key: CLERK.into(), amount: None });
-        self.steps.ask(PayoutStep { id, take, paid_out: None }).await?;
-        let paid_out = Some(PaidOut { reference: reference(id) });
-        self.steps.ask(PayoutStep { id, take: None, paid_out }).await.map(drop)
+        for step in payout_steps(id) {
+            self.steps.ask(step).await?;
+        }
+        Ok(())
     }
 
     /// Says whether anything was waiting.
@@ -84,21 +86,13 @@ impl Firm {
         try_join_all(reviews.iter().map(|it| self.hand_over(it.id))).await?;
         Ok(!reviews.is_empty())
     }
-
-    pub async fn run_backend(self: Rc<Self>, mesh: Arc<Mesh>, node: usize) {
-        sleep(POLL.mul_f64(node as f64 / mesh.plan.nodes.len() as f64)).await;
-        loop {
-            // What a failure leaves is still listed next time.
-            _ = tokio::join!(self.hand_over_all(), sleep(POLL));
-        }
-    }
 }
 
-pub async fn are_settled(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
+pub async fn are_settled(mesh: &Mesh, node: usize, quotes_end: Duration) -> anyhow::Result<()> {
     let were_waiting = mesh.ask(node, |api| async { Firm::new(api).hand_over_all().await }).await?;
     ensure!(!were_waiting, "remittances still wait to be paid out");
     let reserved = mesh.balance(node).await?.map_or(Total::ZERO, |it| it.reserved);
-    let quotes_are_over = mesh.clock.now() > mesh.plan.end() + Duration::from_secs(QUOTE_S.into());
+    let quotes_are_over = mesh.clock.now() > quotes_end;
     ensure!(reserved == Total::ZERO || quotes_are_over, "the quotes of payments that failed are still open");
     // A cover lasts until its sender has heard of the payout. After a fault, one may stay for a return.
     let budgets: Vec<Budget> = mesh.ask(node, |api| api.get("/v1/budgets")).await?;

@@ -124,7 +124,7 @@ impl Worker {
             return Ok(());
         }
         let (balances, holds) = (self.client.balances(None)?, self.client.holds(None)?);
-        self.treasury.observe(plan, at, holds.iter().copied());
+        self.treasury.observe(plan, at, balances.iter().copied(), holds.iter().copied());
         self.read = at;
         if is_due {
             (self.backlog, self.restored) = (self.treasury.restore(plan, at, balances, holds), at);

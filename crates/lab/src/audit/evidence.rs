@@ -17,7 +17,7 @@ use crate::report::Histogram;
 use crate::scenario::Act;
 use crate::shortage::Split;
 use crate::traffic::Payment;
-use crate::treasury::Treasury;
+use crate::treasury::{Funds, Treasury};
 use crate::witness::{LaneTally, PriceTally, Witness};
 
 /// A lane of the plan, and one of its two sides.
@@ -30,8 +30,9 @@ pub struct Evidence {
     pub supplies: BTreeMap<usize, Supply>,
     /// By the end that pays into each. One that was never funded is left out.
     pub holds: BTreeMap<LaneEnd, Hold>,
-    /// The nodes whose witnesses were heard. A lane that one has no tally for was idle.
+    /// The nodes whose witnesses were heard for all of their lives. A lane that one has no tally for was idle.
     pub witnessed: BTreeSet<usize>,
+    /// Those of any other node cover only some of its lives.
     pub tallies: BTreeMap<LaneEnd, LaneTally>,
     /// The nodes that showed their books. What a node claims can only count against it.
     pub questioned: BTreeSet<usize>,
@@ -44,8 +45,8 @@ pub struct Evidence {
     pub others: BTreeMap<usize, (Total, Total)>,
     pub payouts: BTreeMap<usize, Payouts>,
     pub prices: BTreeMap<usize, PriceRecord>,
-    /// By hub: the mean of what lay in its holds over the measured time.
-    pub locked_usd: BTreeMap<usize, f64>,
+    /// By hub: the means over the measured time.
+    pub funds: BTreeMap<usize, Funds>,
     pub settlement_lags_ms: Histogram,
     pub split: Split,
     /// By hostile node.
@@ -108,7 +109,7 @@ impl Evidence {
         for (&node, &credited) in treasury.credited() {
             self.customer(node).credited = credited;
         }
-        self.locked_usd.extend(treasury.mean_locked_usd().map(|usd| (hub, usd)));
+        self.funds.extend(treasury.mean_funds().map(|funds| (hub, funds)));
     }
 
     /// What a node's witness saw at one end of a lane, if it was heard.
@@ -209,15 +210,7 @@ impl Evidence {
             self.customer(node).copies_over_limit = witness.accounts.copies_over_limit;
         }
         self.tries.extend(plan.schedule.is_hostile(node).then(|| (node, witness.tries().clone())));
-        let ends = ends_of(plan, node);
-        let busy = witness.tallies().filter(|(.., tally)| *tally != LaneTally::default());
-        self.tallies.extend(busy.map(|(peer, method, tally)| (ends[&(peer, method)], tally)));
-    }
-
-    /// For a node that was served from another host too, which its witness did not see.
-    pub fn dismiss_witness(&mut self, node: usize) {
-        self.witnessed.remove(&node);
-        self.prices.remove(&node);
+        self.tallies.extend(busy_ends(plan, node, witness.tallies()));
     }
 
     /// Takes what a witness saw of prices. `epoch` is the wall time at which the run's clock started.
@@ -277,7 +270,7 @@ impl Evidence {
         self.questioned.extend(other.questioned);
         self.claims.extend(other.claims);
         self.prices.extend(other.prices);
-        self.locked_usd.extend(other.locked_usd);
+        self.funds.extend(other.funds);
         other.payouts.into_iter().for_each(|(node, theirs)| self.payouts(node).merge(theirs));
         for (node, theirs) in other.customers {
             let ours = self.customer(node);
@@ -298,6 +291,15 @@ impl Evidence {
     }
 }
 
+pub(super) fn busy_ends(
+    plan: &Plan,
+    node: usize,
+    tallies: impl Iterator<Item = (PublicKey, Method, LaneTally)>,
+) -> BTreeMap<LaneEnd, LaneTally> {
+    let (ends, busy) = (ends_of(plan, node), tallies.filter(|(.., tally)| *tally != LaneTally::default()));
+    busy.map(|(peer, method, tally)| (ends[&(peer, method)], tally)).collect()
+}
+
 fn ends_of(plan: &Plan, node: usize) -> BTreeMap<(PublicKey, Method), LaneEnd> {
     let end = |&place: &usize| {
         let lane = &plan.lanes[place];
@@ -316,7 +318,7 @@ pub struct PriceRecord {
 
 impl PriceRecord {
     /// `epoch` is the wall time at which the run's clock started.
-    fn new(plan: &Plan, market: &Market, epoch: WallTime, witness: &Witness) -> Self {
+    pub(super) fn new(plan: &Plan, market: &Market, epoch: WallTime, witness: &Witness) -> Self {
         let methods: BTreeMap<_, _> = plan.methods.iter().zip(0..).map(|(it, at)| (it.name, at)).collect();
         let mut gains = BTreeMap::<Duration, f64>::new();
         for (wall, method, net) in witness.swapped() {

@@ -29,6 +29,8 @@ pub(super) struct End {
     pub node: usize,
     pub honest: bool,
     pub tally: Option<LaneTally>,
+    /// The same from any of its lives. So only the breaches and the least amounts hold.
+    seen: LaneTally,
     claim: Option<Claim>,
 }
 
@@ -101,6 +103,7 @@ pub(super) fn flows<'a>(plan: &'a Plan, evidence: &'a Evidence) -> impl Iterator
                 node,
                 honest: !plan.schedule.is_hostile(node),
                 tally: evidence.tally(node, at),
+                seen: evidence.tallies.get(&at).copied().unwrap_or_default(),
                 claim: evidence.claim(node, at),
             }
         };
@@ -152,8 +155,7 @@ impl Flow<'_> {
                 format_args!("rule 1: credit is {credit}, with {owed} owed and a limit of {limit}"),
             );
         }
-        let Some(LaneTally {
-            heard,
+        let LaneTally {
             acknowledged,
             over_cap,
             over_credit,
@@ -162,10 +164,7 @@ impl Flow<'_> {
             dropped,
             over_extended,
             ..
-        }) = self.payer.tally
-        else {
-            return;
-        };
+        } = self.payer.seen;
         if over_credit > 0 {
             self.report(found, format_args!("rule 2: {over_credit} bundles were sent beyond the credit"));
         }
@@ -195,14 +194,14 @@ impl Flow<'_> {
             found.acknowledged_but_lost += 1;
             self.report(found, format_args!("P2: the payer owes {owed}, but acknowledged {acknowledged}"));
         }
-        if owed > heard {
+        if let Some(heard) = self.payer.tally.map(|tally| tally.heard).filter(|heard| owed > *heard) {
             found.paid_twice += 1;
             self.report(found, format_args!("rule 4: the payer owes {owed}, for timely Fulfills of {heard}"));
         }
     }
 
     fn check_payee(&self, moment: Moment, found: &mut Findings) {
-        let Some(LaneTally { answered, unanswered, passed_unmarked, .. }) = self.payee.tally else { return };
+        let LaneTally { answered, passed_unmarked, .. } = self.payee.seen;
         if passed_unmarked > 0 {
             self.report(
                 found,
@@ -222,7 +221,9 @@ impl Flow<'_> {
             found.acknowledged_but_lost += 1;
             self.report(found, format_args!("P2: the payee earned {earned}, but answered {answered}"));
         }
-        let most_earned = answered + unanswered;
+        let Some(most_earned) = self.payee.tally.map(|tally| tally.answered + tally.unanswered) else {
+            return;
+        };
         // A hostile payer may send one bundle twice, and then it pays twice.
         if let Some(earned) = earned.filter(|earned| self.payer.honest && *earned > most_earned) {
             found.paid_twice += 1;

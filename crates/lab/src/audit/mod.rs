@@ -10,6 +10,7 @@ mod floor;
 mod flows;
 mod hubs;
 mod lanes;
+mod lives;
 mod payouts;
 mod prices;
 mod supply;
@@ -18,6 +19,7 @@ use std::collections::BTreeMap;
 
 pub use evidence::{Claim, Customer, Evidence, LaneEnd};
 pub(crate) use floor::least_share;
+pub use lives::Life;
 pub use payouts::Payouts;
 pub use supply::{CashBook, Ledger, Supply};
 
@@ -25,6 +27,7 @@ use crate::market::Market;
 use crate::plan::Plan;
 use crate::report::{Audit, Capital, Hostile, Report};
 use crate::scenario::Sizing;
+use crate::treasury::Funds;
 
 /// One broken rule tends to show on every lane.
 const MAX_LISTED: usize = 50;
@@ -77,6 +80,8 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
     let money = checked.customers.min(checked.senders).min(checked.ledgers);
     let prices = if evidence.prices.is_empty() { 0.0 } else { checked.witnesses };
     let shows_all_drift = coverage::shows_all_drift(plan, evidence);
+    let sent = evidence.customers.iter().map(|(&node, customer)| plan.home(node).in_usd(customer.sent));
+    let sent_usd: f64 = sent.sum();
     Audit {
         violations: found.violations,
         worst_loss_over_bound: ratio(found.worst_loss_over_bound, checked.lanes),
@@ -84,6 +89,8 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
             .filter(|_| plan.scenario.limits.sizing == Sizing::Operator),
         lanes_with_drift: shows_all_drift.then_some(found.lanes_with_drift),
         drift_usd: shows_all_drift.then_some(found.drift_usd),
+        drift_ppm: (shows_all_drift && checked.senders == 1.0 && sent_usd > 0.0)
+            .then(|| found.drift_usd / sent_usd * 1e6),
         lanes_dead: (found.lanes_dead > 0 || shows_all_drift).then_some(found.lanes_dead),
         acknowledged_but_lost: count(found.acknowledged_but_lost, money),
         paid_twice: count(found.paid_twice, money),
@@ -101,13 +108,18 @@ pub fn audit(plan: &Plan, evidence: &Evidence, moment: Moment) -> Audit {
 pub fn conclude(plan: &Plan, evidence: &Evidence, report: &mut Report) {
     let in_usd = |lane: usize, amount| plan.methods[plan.lanes[lane].method].in_usd(amount);
     let settled = evidence.holds.iter().map(|(&(lane, _), hold)| in_usd(lane, hold.captured));
-    let locked = (0..plan.hubs.len()).map(|hub| evidence.locked_usd.get(&hub).copied());
-    let locked_usd: Option<f64> = locked.sum();
+    let at_all_hubs = |part: fn(&Funds) -> f64| -> Option<f64> {
+        (0..plan.hubs.len()).map(|hub| evidence.funds.get(&hub).map(part)).sum()
+    };
+    let (locked_usd, all_funds_usd) = (at_all_hubs(|it| it.locked_usd), at_all_hubs(|it| it.all_usd));
+    let seconds = |usd: Option<f64>| usd.map(|usd| usd / plan.mean_offered_usd()).filter(|it| it.is_finite());
     let honest = evidence.payouts.iter().filter(|(node, _)| !plan.schedule.is_hostile(**node));
     let longest_wait = honest.filter_map(|(_, payouts)| payouts.longest_wait()).max();
     report.capital = Capital {
         locked_usd,
-        locked_s: locked_usd.map(|usd| usd / plan.mean_offered_usd()).filter(|seconds| seconds.is_finite()),
+        locked_s: seconds(locked_usd),
+        all_funds_usd,
+        all_funds_s: seconds(all_funds_usd),
         longest_payout_wait_ms: longest_wait.map(|wait| wait.as_millis() as f64),
         hold_limits_usd: Some(plan.hold_limits_usd()),
         settled_usd: (evidence.supplies.len() == plan.methods.len()).then(|| settled.sum()),

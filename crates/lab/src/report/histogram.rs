@@ -24,6 +24,10 @@ impl Histogram {
         self.max = self.max.max(Some(value));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.counts.is_empty()
+    }
+
     pub fn merge(&mut self, other: &Self) {
         for (&value, count) in &other.counts {
             *self.counts.entry(value).or_default() += count;

@@ -9,7 +9,7 @@ mod tenths;
 use std::collections::BTreeMap;
 use std::fmt;
 
-pub use bad::{Bad, Share, cause_of};
+pub use bad::{Bad, Minute, Share, WorstMinute, cause_of};
 pub use histogram::Histogram;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -53,6 +53,10 @@ pub struct Report {
     #[serde(default)]
     pub lost_machines: Vec<LostMachine>,
     pub payments: Payments,
+    #[serde(default)]
+    pub payouts: Payouts,
+    #[serde(default)]
+    pub load: Load,
     #[serde(default)]
     pub bad: Bad,
     pub senders_served_share: Option<f64>,
@@ -102,6 +106,29 @@ pub struct Payments {
     pub complete_per_s: f64,
     pub complete_share: Option<f64>,
     pub cost_ppm_p50: Option<i64>,
+    /// Each payment counts once, however many parts it has, and whatever the state of its ends.
+    #[serde(default)]
+    pub latency_ms: Latency,
+    #[serde(default)]
+    pub complete_latency_ms: Latency,
+}
+
+/// Of the remittances that arrived. Only a drill follows them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Payouts {
+    /// From when each was due until its sender had the event of its payout.
+    pub known_ms: Latency,
+    /// Those whose senders had no such event when the drill stopped waiting.
+    pub unknown: Option<u64>,
+}
+
+/// How well a drill's own threads kept up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    /// From when each payment was due until it was offered. That is part of its latency.
+    pub delay_ms: Latency,
+    /// Payments for which that took over 100 ms.
+    pub late: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -111,6 +138,9 @@ pub struct Capital {
     pub locked_usd: Option<f64>,
     /// The same in seconds of the offered value.
     pub locked_s: Option<f64>,
+    /// The mean of all that nodes had at the hubs, in holds and accounts, with their customers' balances.
+    pub all_funds_usd: Option<f64>,
+    pub all_funds_s: Option<f64>,
     pub settled_usd: Option<f64>,
     pub settlement_lag_ms_p99: Option<f64>,
     /// From a customer's request to the line in its statement at the hub, or to the end if there is none.
@@ -179,6 +209,8 @@ pub struct Audit {
     pub worst_loss_over_capital: Option<f64>,
     pub lanes_with_drift: Option<u64>,
     pub drift_usd: Option<f64>,
+    /// Of the value that customers sent.
+    pub drift_ppm: Option<f64>,
     pub lanes_dead: Option<u64>,
     pub acknowledged_but_lost: Option<u64>,
     pub paid_twice: Option<u64>,
@@ -259,6 +291,13 @@ fn figure(value: Option<f64>, decimals: usize) -> String {
     value.map_or("-".into(), |value| format!("{value:.decimals$}"))
 }
 
+impl fmt::Display for Latency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max].map(|ms| figure(ms, 1));
+        write!(f, "p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms")
+    }
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let percent = |share: Option<f64>| figure(share.map(|share| share * 100.0), 3);
@@ -281,20 +320,35 @@ impl fmt::Display for Report {
             (figure(per_million, 0), percent(senders_served_share), percent(answered_share));
         writeln!(f, "bad       {rate} in a million: {count} of {ordered} had not arrived in full after 5 s")?;
         writeln!(f, "          {served}% of senders at 99.9%; {answered}% answered within 10 s")?;
+        if self.bad.by_minute.len() > 1 {
+            let WorstMinute { from_s, per_million } = self.bad.worst_minute;
+            writeln!(
+                f,
+                "          {} in a million in the worst minute, from {from_s} s",
+                figure(per_million, 0)
+            )?;
+        }
         let mut causes = Vec::from_iter(&self.bad.by_cause);
         causes.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
         causes.iter().take(5).try_for_each(|(cause, count)| writeln!(f, "          {count}: {cause:?}"))?;
-        let Latency { p50, p99, p999, max } = self.latency_ms;
-        let [p50, p99, p999, max] = [p50, p99, p999, max].map(|ms| figure(ms, 1));
-        writeln!(f, "latency   p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms")?;
+        writeln!(f, "latency   {}", self.latency_ms)?;
         let [p50, p99] =
             [self.fulfilled_latency_ms.p50, self.fulfilled_latency_ms.p99].map(|ms| figure(ms, 1));
         writeln!(f, "          of fulfilled packets: p50 {p50} ms, p99 {p99} ms")?;
+        writeln!(f, "          of payments: {}", payments.latency_ms)?;
+        if let Some(unknown) = self.payouts.unknown {
+            writeln!(f, "payouts   known to their senders: {}; {unknown} never", self.payouts.known_ms)?;
+        }
+        if let Some(late @ 1..) = self.load.late {
+            writeln!(f, "load      fell behind: {late} payments were offered late; {}", self.load.delay_ms)?;
+        }
         writeln!(f, "{}", self.tenths)?;
         let Capital { locked_usd, locked_s, longest_payout_wait_ms, .. } = self.capital;
         let (usd, seconds) = (figure(locked_usd, 0), figure(locked_s, 1));
         let wait = figure(longest_payout_wait_ms.map(|ms| ms / 1e3), 1);
         writeln!(f, "capital   {usd} USD locked, {seconds} s of the offered value; longest payout {wait} s")?;
+        let (usd, seconds) = (figure(self.capital.all_funds_usd, 0), figure(self.capital.all_funds_s, 1));
+        writeln!(f, "          {usd} USD at the hubs in all, {seconds} s")?;
         if self.failover_ms.max.is_some() || self.needless_takeovers > 0 {
             let [p50, max] = [self.failover_ms.p50, self.failover_ms.max].map(|ms| figure(ms, 0));
             writeln!(
@@ -342,6 +396,10 @@ impl fmt::Display for Audit {
         let verdict = if self.violations.is_empty() { "clean" } else { "FAILED" };
         let (loss, drift) = (figure(self.worst_loss_over_bound, 3), figure(self.drift_usd, 2));
         write!(f, "audit     {verdict}: worst loss {loss} of its bound, drift {drift} USD")?;
+        self.drift_ppm
+            .filter(|ppm| *ppm > 0.0)
+            .into_iter()
+            .try_for_each(|ppm| write!(f, " ({ppm:.2} ppm)"))?;
         let Checked { senders, customers, witnesses, lanes, ledgers, deposits } = self.checked;
         let names = ["senders", "customers", "witnesses", "lanes", "ledgers", "deposits"];
         let shares = [senders, customers, witnesses, lanes, ledgers, deposits].into_iter().zip(names);

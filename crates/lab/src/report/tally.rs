@@ -7,12 +7,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::bad::BadTally;
-use super::{Histogram, HubsUp, Latency, Payments, Report, Second, ratio};
+use super::{Histogram, HubsUp, Latency, Load, Payments, Payouts, Report, Second, ratio};
 use crate::plan::{Plan, WARM_UP};
 use crate::traffic::Payment;
 
 /// A sender counts as served from this share of its packets.
 const SERVED: f64 = 0.99;
+
+/// A payment that is offered this long after it was due is late.
+const LATE: Duration = Duration::from_millis(100);
 
 /// A payment's final answer, or the moment at which the run gave up waiting for one.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -52,6 +55,13 @@ pub struct Tally {
     partial: u64,
     cost_ppm: Histogram,
     bad: BadTally,
+    /// Of payments, as `bad` counts them.
+    wait_us: Histogram,
+    complete_wait_us: Histogram,
+    payout_known_us: Histogram,
+    payouts_unknown: u64,
+    offer_delay_us: Histogram,
+    offered_late: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -97,9 +107,13 @@ impl Packets {
 impl Answer<'_> {
     fn time(&self, payment: &Payment, packets: u64, latency_us: &mut Histogram) {
         if !self.has_limping_end {
-            latency_us.add(self.at.saturating_sub(payment.due).as_micros() as i64, packets);
+            latency_us.add(micros(payment.due, self.at), packets);
         }
     }
+}
+
+fn micros(from: Duration, to: Duration) -> i64 {
+    to.saturating_sub(from).as_micros() as i64
 }
 
 fn latency_ms(latency_us: &Histogram) -> Latency {
@@ -112,7 +126,7 @@ impl Tally {
     /// Counts a payment once, with its final answer or with none. One due in the warm-up counts nowhere.
     /// `hubs_up` is whether the hubs of both its methods were running when it was due.
     pub fn count(&mut self, payment: &Payment, answer: &Answer<'_>, hubs_up: bool) {
-        self.bad.count(payment, answer);
+        self.judge(payment, answer);
         let Some(since_start) = payment.due.checked_sub(WARM_UP) else { return };
         self.seconds.entry(since_start.as_secs() as u32).or_default().add(payment, answer);
         if hubs_up {
@@ -131,7 +145,7 @@ impl Tally {
         answer.time(payment, fulfilled, &mut self.fulfilled_latency_us);
         let last_try =
             if fulfilled > 0 { &mut self.accepted_latency_us } else { &mut self.refused_latency_us };
-        last_try.add(answer.at.saturating_sub(payment.due + payment.put_off).as_micros() as i64, 1);
+        last_try.add(micros(payment.due + payment.put_off, answer.at), 1);
         self.hops += fulfilled * u64::from(answer.hops);
         self.sealed += u64::from(answer.sealed);
         if let Some(cost_ppm) = answer.cost_ppm {
@@ -148,10 +162,37 @@ impl Tally {
     /// sent has the default answer.
     pub fn exclude(&mut self, plan: &Plan, payment: &Payment, answer: &Answer<'_>) {
         if payment.is_insured(plan) {
-            self.bad.count(payment, answer);
+            self.judge(payment, answer);
         }
         if payment.due >= WARM_UP {
             self.excluded += u64::from(payment.packets);
+        }
+    }
+
+    fn judge(&mut self, payment: &Payment, answer: &Answer<'_>) {
+        self.bad.count(payment, answer);
+        // One that was never sent has waited for nothing.
+        if payment.due >= WARM_UP && answer.at >= payment.due {
+            self.wait_us.add(micros(payment.due, answer.at), 1);
+            self.complete_wait_us
+                .add(micros(payment.due, answer.at), (answer.fulfilled >= payment.packets).into());
+        }
+    }
+
+    /// Counts when the load came to a payment.
+    pub fn count_offer(&mut self, payment: &Payment, at: Duration) {
+        if payment.due >= WARM_UP {
+            self.offer_delay_us.add(micros(payment.due, at), 1);
+            self.offered_late += u64::from(at > payment.due + LATE);
+        }
+    }
+
+    /// Counts when the sender of a remittance that arrived knew of its payout, if it ever did.
+    pub fn count_payout(&mut self, due: Duration, known_at: Option<Duration>) {
+        match known_at {
+            _ if due < WARM_UP => {}
+            Some(at) => self.payout_known_us.add(micros(due, at), 1),
+            None => self.payouts_unknown += 1,
         }
     }
 
@@ -177,6 +218,12 @@ impl Tally {
         self.partial += other.partial;
         self.cost_ppm.merge(&other.cost_ppm);
         self.bad.merge(&other.bad);
+        self.wait_us.merge(&other.wait_us);
+        self.complete_wait_us.merge(&other.complete_wait_us);
+        self.payout_known_us.merge(&other.payout_known_us);
+        self.payouts_unknown += other.payouts_unknown;
+        self.offer_delay_us.merge(&other.offer_delay_us);
+        self.offered_late += other.offered_late;
     }
 
     /// Links crossed by all fulfilled packets.
@@ -215,6 +262,17 @@ impl Tally {
                 complete_per_s: self.complete as f64 / seconds,
                 complete_share: ratio(self.complete, self.payments),
                 cost_ppm_p50: self.cost_ppm.quantile(0.5),
+                latency_ms: latency_ms(&self.wait_us),
+                complete_latency_ms: latency_ms(&self.complete_wait_us),
+            },
+            payouts: Payouts {
+                known_ms: latency_ms(&self.payout_known_us),
+                unknown: (self.payouts_unknown > 0 || !self.payout_known_us.is_empty())
+                    .then_some(self.payouts_unknown),
+            },
+            load: Load {
+                delay_ms: latency_ms(&self.offer_delay_us),
+                late: (!self.offer_delay_us.is_empty()).then_some(self.offered_late),
             },
             bad: self.bad.report(),
             senders_served_share: ratio(served.count() as u64, self.senders.len() as u64),
@@ -327,6 +385,35 @@ mod tests {
         );
         assert_eq!(bad.by_cause, [("it had no answer".into(), 1), ("only . would fit".into(), 3)].into());
         assert_eq!((timeline[0].payments.bad, timeline[0].arrived, timeline[5].arrived), (4, 0, 2));
+    }
+
+    #[test]
+    fn the_worst_minute_may_begin_at_any_second_and_quantiles_of_payments_ignore_their_parts() {
+        let mut tally = Tally::default();
+        for s in 0..150 {
+            let is_bad = (50..80).contains(&s);
+            let payment = Payment {
+                packets: if is_bad { 100 } else { 1 },
+                ..payment(0, WARM_UP + Duration::from_secs(s))
+            };
+            tally.count(&payment, &answer(s * 1000 + if is_bad { 6000 } else { 1 }, 100), true);
+        }
+        let Report { bad, payments, latency_ms, .. } = tally.report(150.0);
+        assert_eq!((bad.worst_minute.from_s, bad.worst_minute.per_million), (20, Some(500_000.0)));
+        assert_eq!(
+            Vec::from_iter(bad.by_minute.iter().map(|it| it.by_cause.values().sum::<u64>())),
+            [10, 20, 0]
+        );
+        assert_eq!([payments.latency_ms.p50.map(f64::floor), latency_ms.p50], [Some(1.0), Some(6000.0)]);
+    }
+
+    #[test]
+    fn the_report_says_when_the_load_fell_behind() {
+        let mut tally = Tally::default();
+        tally.count_offer(&payment(0, WARM_UP), WARM_UP + LATE);
+        assert!(!tally.report(1.0).to_string().contains("fell behind"));
+        tally.count_offer(&payment(0, WARM_UP), WARM_UP + 2 * LATE);
+        assert!(tally.report(1.0).to_string().contains("fell behind: 1 payments"));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use tallow_money::{Amount, Method, Ppm};
 use tallow_wire::{NodeId, Time, sha256};
 
 use super::flights::Source;
-use super::record::{Key, Record};
+use super::record::{Key, LaneTally, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Arrival {
@@ -30,6 +30,13 @@ impl Arrival {
         match *self {
             Self::Open(received) | Self::Rejected(received) => received.flight,
             Self::Fulfilled { repeat } => repeat,
+        }
+    }
+
+    /// Its end will not be seen, and a crash may undo a Reject. `tallies` are by lane.
+    pub fn leave_open(&self, tallies: &mut [LaneTally]) {
+        if let Self::Rejected(received) = self {
+            tallies[received.lane].unanswered += received.least;
         }
     }
 }

@@ -15,7 +15,7 @@ use super::arrivals::Conditions;
 use super::clock::Expiry;
 use super::lane::Lane;
 use super::lingering::Lingering;
-use super::record::{Key, Record};
+use super::record::{Key, LaneTally, Record};
 
 /// How far the node's own idea of an expiry may lie from the one that its frames show.
 pub const GRACE: Duration = Duration::from_millis(100);
@@ -152,6 +152,23 @@ impl Flight {
         self.stage == Stage::Fulfilled { surely_counts: true }
     }
 
+    /// Its end will not be seen. A Fulfill may yet count, and a notice be taken back.
+    pub fn leave_open(&self, tally: &mut LaneTally) {
+        if !self.is_heard {
+            tally.heard += self.value;
+        }
+        if self.stage == Stage::Due {
+            tally.acknowledged -= self.value;
+        }
+        if !self.is_at_stake() {
+            tally.honestly_unended += self.value;
+        }
+    }
+
+    fn is_at_stake(&self) -> bool {
+        !matches!(self.stage, Stage::Rejected | Stage::Unsure | Stage::Unrecorded | Stage::Due)
+    }
+
     fn has_certain_source(&self) -> bool {
         self.source.is_some_and(|source| source.is_certain)
     }
@@ -176,7 +193,7 @@ impl Books<'_> {
 
     /// A flight may cost the node its value unless it is rejected or counted. That is put down to a hostile source.
     fn stake(&mut self, flight: &Flight, step: fn(&mut Total, Amount)) {
-        if matches!(flight.stage, Stage::Rejected | Stage::Unsure | Stage::Unrecorded | Stage::Due) {
+        if !flight.is_at_stake() {
             return;
         }
         match flight.source.filter(|source| !self.lanes[source.lane].is_honest) {

@@ -34,7 +34,7 @@ pub use record::{LaneTally, PriceTally};
 use tallow_engine::frame::{Bundle, Frame, Open, Timing, Wait};
 use tallow_engine::{Change, Engine, Output, Request, Settings, Ticket};
 use tallow_ledger::{Frame as _, FromHub, Order, ToHub};
-use tallow_money::{Method, Name, Total};
+use tallow_money::{Method, Name, Ppm, Total};
 use tallow_wire::{Conn, NetEvent, NodeId, Now, PublicKey, Time, WallTime};
 
 use crate::hostile::{Brief, Notes, Taking};
@@ -138,6 +138,13 @@ impl Witness {
         Self { unopened, ..self }
     }
 
+    /// For one that knows nothing of its node's earlier lives. The node may have come to any of these fees, which are in
+    /// the order of their setting.
+    pub fn with_fees(mut self, fees: Vec<Ppm>) -> Self {
+        self.bundles.record.set_fees(fees);
+        self
+    }
+
     /// Carries on from the witness of the node's last life, with only what its file would hold.
     pub fn succeed(&mut self, earlier: &mut Self) {
         std::mem::swap(&mut self.bundles.record, &mut earlier.bundles.record);
@@ -152,6 +159,15 @@ impl Witness {
     pub fn tallies(&self) -> impl Iterator<Item = (PublicKey, Method, LaneTally)> {
         let Bundles { lanes, record, .. } = &self.bundles;
         lanes.iter().enumerate().map(|(place, lane)| (lane.peer, lane.method, *record.tally(place)))
+    }
+
+    /// The same, widened by what a later life may make of the bundles that are open. That life's witness counts none of them.
+    pub fn tallies_handed_on(&self) -> impl Iterator<Item = (PublicKey, Method, LaneTally)> {
+        let Bundles { lanes, record, .. } = &self.bundles;
+        let mut tallies = Vec::from_iter((0..lanes.len()).map(|lane| *record.tally(lane)));
+        record.flights().for_each(|(_, flight)| flight.leave_open(&mut tallies[flight.lane]));
+        record.arrivals().for_each(|(_, arrival)| arrival.leave_open(&mut tallies));
+        lanes.iter().zip(tallies).map(|(lane, tally)| (lane.peer, lane.method, tally))
     }
 
     /// What has passed its deadline on this lane, with no answer.

@@ -68,6 +68,32 @@ pub struct LaneTally {
     pub judged_value: Total,
 }
 
+impl LaneTally {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            heard: self.heard + other.heard,
+            acknowledged: self.acknowledged + other.acknowledged,
+            answered: self.answered + other.answered,
+            unanswered: self.unanswered + other.unanswered,
+            honestly_unended: self.honestly_unended + other.honestly_unended,
+            left_unended: self.left_unended + other.left_unended,
+            client_fulfilled: self.client_fulfilled + other.client_fulfilled,
+            client_paid: self.client_paid + other.client_paid,
+            client_refused: self.client_refused + other.client_refused,
+            over_cap: self.over_cap + other.over_cap,
+            over_credit: self.over_credit + other.over_credit,
+            wrong_fee: self.wrong_fee + other.wrong_fee,
+            sent_twice: self.sent_twice + other.sent_twice,
+            dropped: self.dropped + other.dropped,
+            passed_unmarked: self.passed_unmarked + other.passed_unmarked,
+            over_extended: self.over_extended + other.over_extended,
+            cut_off: self.cut_off + other.cut_off,
+            judged: self.judged + other.judged,
+            judged_value: self.judged_value + other.judged_value,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PriceTally {
     /// Snapshots that the node accepted although they were expired, superseded, future-dated or forged.

@@ -34,6 +34,17 @@ fn every_payment_can_be_checked_firm_and_paid_out() {
 }
 
 #[test]
+fn remittances_carry_on_through_a_lost_machine_and_wait_for_their_payouts() {
+    let report = clean_run(&[
+        "traffic = { remittances = true, payout_step_s = 2, packets_per_s = 2000, retry_s = 5 }".into(),
+        "network.standbys = 'all'".into(),
+        "event = [{ at_s = 3, kind = 'machine-loss', pick = 'busiest' }]".into(),
+    ]);
+    assert!(report.failover_ms.max.is_some() && report.fulfilled_share > Some(0.95), "{report}");
+    assert_eq!((report.excluded, report.unanswered), (0, 0));
+}
+
+#[test]
 fn payments_go_round_a_maker_that_limps() {
     let p99s = p99s_ms(&strike_busiest("kind = 'limp', share = 0.667, ms = 1000"));
     assert!(p99s[FROM_S + 2..].iter().all(|p99| *p99 < 2.0 * p99s[0].max(p99s[1])), "{p99s:?}");

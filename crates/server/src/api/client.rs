@@ -1,5 +1,6 @@
 //! A client of the API, for the command line, drills and tests.
 
+mod events;
 mod instances;
 
 use std::convert::Infallible;

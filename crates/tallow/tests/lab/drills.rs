@@ -25,6 +25,8 @@ seconds = 8
 packets_per_s = 300
 ";
 
+const REMITTANCES: &str = "remittances = true\npayout_step_s = 0.5\npacket_usd = [5.0, 20.0]";
+
 const FAULTS: &str = "event = [
   { at_s = 0, for_s = 1, kind = 'mirror-pause' },
   { at_s = 0, for_s = 2, kind = 'disk-slow', ms = 5, count = 2 },
@@ -65,6 +67,25 @@ fn every_payment_can_be_a_remittance_that_is_checked_firm_and_paid_out() {
     run(folder.path(), "drill scenario.toml --dir run --report report.json");
     let report = report(folder.path());
     assert!(report.fulfilled > report.offered * 9 / 10, "{report}");
+    assert_eq!(report.payouts.unknown, Some(0), "{report}");
+}
+
+#[test]
+fn a_firm_with_little_capital_has_its_budget_and_waits_before_each_step_of_a_payout() {
+    let traffic =
+        "remittances = true\npayout_step_s = 1\npacket_usd = [5.0, 50.0]\npackets_per_payment = [1, 100]";
+    let scenario = format!("limits = {{ hold_s = 1, hold_floor_usd = 300 }}{NETWORK}{traffic}");
+    let (_turn, folder) = (turn(), folder_with(&scenario));
+    run(folder.path(), "drill scenario.toml --seconds 3 --report report.json");
+    let report = report(folder.path());
+    assert!(report.payouts.known_ms.p50 > Some(2_000.0) && report.payouts.unknown == Some(0), "{report}");
+}
+
+#[test]
+fn operators_change_their_fees_and_close_lanes_with_a_clean_audit() {
+    let (_turn, folder) = (turn(), folder_with(NETWORK));
+    run(folder.path(), "drill scenario.toml --seconds 4 --set network.changes_per_s=20 --report report.json");
+    assert_eq!(report(folder.path()).audit.checked.witnesses, 1.0);
 }
 
 #[test]
@@ -105,16 +126,21 @@ pub fn start_machine(dir: &Path, hosts: &str, index: usize, options: &str) -> La
 
 #[test]
 fn a_machine_that_dies_rejoins_its_run_and_the_records_merge() {
-    rejoin_after(|_| {});
+    rejoin_after(NETWORK, |_| {});
+}
+
+#[test]
+fn a_machine_that_rejoins_pays_no_remittance_under_a_second_quote() {
+    rejoin_after(&format!("{NETWORK}{REMITTANCES}"), |_| {});
 }
 
 #[test]
 fn a_machine_that_loses_its_disk_rejoins_with_nothing_lost() {
-    rejoin_after(|folder| fs::remove_dir_all(folder).unwrap());
+    rejoin_after(NETWORK, |folder| fs::remove_dir_all(folder).unwrap());
 }
 
-fn rejoin_after(harm: fn(&Path)) {
-    let (_turn, folder, (hosts, _claims)) = (turn(), folder_with(NETWORK), hosts(3));
+fn rejoin_after(scenario: &str, harm: fn(&Path)) {
+    let (_turn, folder, (hosts, _claims)) = (turn(), folder_with(scenario), hosts(3));
     let dir = folder.path();
     let machine = |index| start_machine(dir, &hosts, index, "");
     let mut launchers = [0, 1, 2].map(machine);
@@ -157,6 +183,27 @@ fn standbys_take_over_from_a_lost_machine_and_from_a_frozen_one() {
     let report = report(folder.path());
     assert_eq!((report.excluded, report.unanswered), (0, 0));
     assert!(report.failover_ms.max.is_some() && report.fulfilled_share > Some(0.99), "{report}");
+}
+
+#[test]
+fn remittances_carry_on_through_a_lost_host_and_restarts_and_every_witness_is_heard() {
+    let events = "event = [
+      { at_s = 0, kind = 'machine-limp', share = 0.3 },
+      { at_s = 2, for_s = 7, kind = 'machine-loss', pick = 'busiest' },
+      { at_s = 6, for_s = 20, kind = 'rolling-restart' },
+    ]";
+    let network = NETWORK.replace("[network]", "[network]\nstandbys = 'all'\nchanges_per_s = 2");
+    let (_turn, folder, (hosts, _claims)) =
+        (turn(), folder_with(&format!("{events}{network}{REMITTANCES}")), hosts(5));
+    let dir = folder.path();
+    let launchers = Vec::from_iter((0..5).map(|index| start_machine(dir, &hosts, index, "")));
+    launchers.into_iter().for_each(|launcher| drop(launcher.finish()));
+
+    run(dir, "merge 0.record 1.record 2.record 3.record 4.record --report report.json");
+    let report = report(dir);
+    assert!(report.takeovers_s.keys().any(|process| process.starts_with("node")), "{report}");
+    assert_eq!((report.excluded, report.unanswered, report.audit.checked.witnesses), (0, 0, 1.0), "{report}");
+    assert!(report.fulfilled > report.offered / 2 && report.payouts.known_ms.p50.is_some(), "{report}");
 }
 
 #[test]

@@ -169,7 +169,7 @@ impl Run<'_> {
                 let at = self.clock();
                 for (hub, treasury) in self.treasuries.iter_mut().enumerate() {
                     if let Some(ledger) = self.mesh.ledger(hub) {
-                        treasury.observe(self.plan, at, ledger.holds());
+                        treasury.observe(self.plan, at, ledger.balances(), ledger.holds());
                     }
                 }
                 self.chores.add(now + READING_PERIOD, Chore::ReadHolds);
