@@ -283,6 +283,18 @@ mod tests {
     }
 
     #[test]
+    fn receivers_can_have_a_skew_of_their_own() {
+        let busiest = |keys: &str| {
+            let payments = draw(&plan(MEDIUM, keys, 1), 0..300);
+            [shares(&payments, |it| it.sender)[0], shares(&payments, |it| it.receiver)[0]]
+        };
+        let ([usual, _], [sender, receiver]) = (busiest(""), busiest("receiver_zipf = 1.5"));
+        assert_near(sender, usual, 0.05);
+        assert_near(receiver, 1.0 / (1..=300).map(|rank| f64::from(rank).powf(-1.5)).sum::<f64>(), 0.1);
+        assert!(busiest("receiver_zipf = 0")[1] < 0.01);
+    }
+
+    #[test]
     fn a_steeper_corridor_skew_puts_more_traffic_in_the_first_corridors() {
         let first_ten = |zipf: f64| {
             let plan = plan(MEDIUM, &format!("corridor_zipf = {zipf}\nsender_zipf = 0"), 1);

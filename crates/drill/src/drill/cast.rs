@@ -128,8 +128,9 @@ impl Script {
                 )
             }
         };
-        let delays =
-            others.into_iter().map(|other| (plan.public_key(other), plan.round_trip(process, other) / 2));
+        let mirrors = (0..plan.placement.mirrors() + plan.placement.gateways()).map(Process::Mirror);
+        let delays = others.into_iter().chain(mirrors).map(|other| (other, plan.delay(instance, other)));
+        let delays = delays.filter(|(_, delay)| !delay.is_zero());
         let shortage = if let Process::Node(node) = process { Terms::new(plan, node) } else { None };
         let episodes = plan.schedule.episodes_of(instance);
         let fees = churn.iter().filter_map(|change| match *change {
@@ -139,7 +140,7 @@ impl Script {
         Self {
             process,
             episodes,
-            delays: delays.filter(|(_, delay)| !delay.is_zero()).collect(),
+            delays: delays.map(|(other, delay)| (plan.public_key(other), delay)).collect(),
             brief,
             shortage,
             traffic_ends: plan.end(),

@@ -13,6 +13,7 @@ use tallow_journal::FileId;
 use tallow_lab::plan::{Instance, Target};
 use tallow_lab::scenario::{Disk, Fault};
 
+use super::cores;
 use crate::mesh::{Mesh, ProcessFolder};
 
 /// How much older than its kill an `old` disk is.
@@ -31,6 +32,8 @@ pub struct Faults<'a> {
     /// When to copy whose disk, and for the kill at which time.
     copies: VecDeque<(Duration, Instance, Duration)>,
     killed: BTreeSet<Instance>,
+    /// To some of the cores.
+    confined: BTreeSet<Instance>,
     /// When each process that limps next stops or goes on.
     limps: BTreeMap<Instance, Duration>,
     /// When each process that has been restarted last started.
@@ -54,8 +57,17 @@ impl<'a> Faults<'a> {
             .flat_map(|(at, process)| mesh.plan.instances_of(process).map(move |it| (at, it)))
             .filter(is_here)
             .collect();
-        let (killed, limps, started, violations) = Default::default();
-        Self { mesh, changes, copies: copies.into_iter().collect(), killed, limps, started, violations }
+        let (killed, confined, limps, started, violations) = Default::default();
+        Self {
+            mesh,
+            changes,
+            copies: copies.into_iter().collect(),
+            killed,
+            confined,
+            limps,
+            started,
+            violations,
+        }
     }
 
     /// Does nothing from that time on.
@@ -131,6 +143,14 @@ impl<'a> Faults<'a> {
                 mesh.start(process)?;
                 self.started.insert(process, at);
             }
+            let was_confined = self.confined.remove(&process);
+            if let Some(id) =
+                mesh.children().id(process).filter(|_| was_confined || condition.stolen.is_some())
+            {
+                cores::confine(&mesh.plan.placement, process, id, condition.stolen)
+                    .with_context(|| format!("cannot change the cores of {process}"))?;
+            }
+            self.confined.extend(condition.stolen.map(|_| process));
             self.limps.extend(condition.limp.map(|limp| (process, limp.phase(at).1)));
             mesh.children()
                 .signal(process, if condition.stands_still(at) { Signal::STOP } else { Signal::CONT });

@@ -7,6 +7,7 @@ mod backend;
 mod cast;
 mod churn;
 mod closing;
+mod cores;
 mod cues;
 mod demo;
 mod distance;
@@ -74,6 +75,7 @@ fn conduct(
     let began = Instant::now();
     site.check()?;
     let plan = site.plan(scenario.parse()?);
+    site.check_regions(plan.scenario.network.regions)?;
     let scratch = dir.is_none().then(scratch_folder).transpose()?;
     let dir = dir.or(scratch.as_ref().map(|scratch| scratch.path())).expect("one of the two is set");
     let mesh = Arc::new(Mesh::new(plan, scenario, site, Folder::lock(dir)?, cast::arguments)?);

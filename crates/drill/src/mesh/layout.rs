@@ -59,6 +59,17 @@ impl Site {
         Ok(())
     }
 
+    /// For a scenario that spreads each journal across this many.
+    pub fn check_regions(&self, regions: usize) -> anyhow::Result<()> {
+        let machines = self.machines();
+        ensure!(machines == 1 || machines >= regions, "{machines} hosts cannot make {regions} regions");
+        ensure!(
+            regions == 1 || self.regions() == 1,
+            "--regions keeps each journal in one place, and the scenario's `regions` spreads it: use one of them"
+        );
+        Ok(())
+    }
+
     /// Each machine's name and first port. That port is the launcher's own.
     fn bases(&self) -> anyhow::Result<Vec<(&str, u16)>> {
         let usual = self.port.unwrap_or(FIRST_PORT);

@@ -48,6 +48,8 @@ pub struct Condition {
     pub dead: Option<Disk>,
     pub paused: bool,
     pub limp: Option<Limp>,
+    /// The share of its machine's cores that is taken away.
+    pub stolen: Option<f64>,
     /// Nothing that it sends arrives.
     pub mute: bool,
     /// Nothing that is sent to it arrives.
@@ -78,6 +80,9 @@ impl Condition {
                 Fault::ClockSkew { ms } => now.skew_ms += ms,
                 Fault::Hostile(ref acts) => now.acts.extend(acts),
                 Fault::Limp(limp) => now.limp = Some(limp),
+                Fault::Steal { share } => {
+                    now.stolen = Some(1.0 - (1.0 - now.stolen.unwrap_or(0.0)) * (1.0 - share))
+                }
                 Fault::Surge { .. } | Fault::PriceJump { .. } | Fault::Shift { .. } => {}
             }
         }

@@ -1,6 +1,7 @@
 //! Which machine runs each process, and which mirrors keep each journal.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use super::{Instance, Lane, Plan, Process, ranked};
 
@@ -24,8 +25,10 @@ pub struct Placement {
     /// Real ones. On a single host the machines are only groups of processes.
     hosts: usize,
     groups: usize,
-    /// How many machines in a row are near each other.
-    per_region: usize,
+    /// How many machines in a row are near each other. A journal stays within such a site.
+    per_site: usize,
+    /// The machines, in their order, fall into this many. A journal is spread across them.
+    regions: usize,
     mirrors: usize,
     /// How many of a journal's mirrors are meant for other machines.
     copies: usize,
@@ -35,9 +38,10 @@ pub struct Placement {
 }
 
 impl Placement {
-    pub(super) fn new(plan: &Plan, hosts: usize, regions: usize) -> Self {
+    pub(super) fn new(plan: &Plan, hosts: usize, sites: usize) -> Self {
         let strikes_machines = plan.scenario.strikes_machines();
-        let least = if strikes_machines { MACHINES_FOR_LOSSES } else { 1 };
+        let regions = plan.scenario.network.regions;
+        let least = if strikes_machines { MACHINES_FOR_LOSSES } else { 1 }.next_multiple_of(regions);
         let machines = if hosts > 1 { hosts } else { plan.scenario.network.machines.unwrap_or(1).max(least) };
         // A journal has no mirrors, two or three. With a standby, one more takes the place of its data folder.
         let asked = plan.scenario.network.mirrors;
@@ -49,11 +53,19 @@ impl Placement {
         let [most, fewest] = JOURNALS_PER_MIRROR.map(|each| (owners * copies + with_standby).div_ceil(each));
         let for_traffic = (plan.scenario.traffic.packets_per_s * copies as f64 / PACKETS_PER_MIRROR).ceil();
         let for_room = (for_traffic as usize).clamp(fewest, most).div_ceil(machines);
-        let per_region = machines / regions;
+        let per_site = machines / sites;
         let for_distance =
-            if per_region > 1 { copies.div_ceil(per_region - 1) } else { copies + with_standby.min(1) };
+            if per_site > 1 { copies.div_ceil(per_site - 1) } else { copies + with_standby.min(1) };
         let mirrors = machines * for_room.max(for_distance);
-        let mut placement = Self { hosts, groups: machines, per_region, mirrors, copies, ..Self::default() };
+        let mut placement = Self {
+            hosts,
+            groups: machines,
+            per_site,
+            regions: regions.min(machines),
+            mirrors,
+            copies,
+            ..Self::default()
+        };
         placement.spread(plan);
         placement.assign_mirrors(plan);
         if strikes_machines && copies > 0 {
@@ -99,9 +111,25 @@ impl Placement {
     /// that a lost machine's load is spread.
     fn further_machine(&self, process: Process, turn: usize) -> usize {
         let (Process::Mirror(index) | Process::Hub(index) | Process::Node(index)) = process;
-        let (home, near, taken) = (self.machine_of[&process], self.per_region, 1 + self.copies);
+        let (home, near, taken) = (self.machine_of[&process], self.per_site, 1 + self.copies);
+        if self.regions > 1 {
+            // A standby is never in its primary's region, and the one after it is in yet another.
+            return self.across_regions(
+                home,
+                1 + (index + turn / 2 + turn % 2) % (self.regions - 1),
+                1 + index + turn,
+            );
+        }
         let offset = if near > taken { taken + (index + turn) % (near - taken) } else { near - 1 };
         home - home % near + (home + offset) % near
+    }
+
+    /// The machine that is so many regions on from `home`, and there so many places on from the place of `home`.
+    fn across_regions(&self, home: usize, regions: usize, places: usize) -> usize {
+        let own = self.region_of_machine(home);
+        let (place, there) =
+            (home - self.machines_in(own).start, self.machines_in((own + regions) % self.regions));
+        there.start + (place + places) % there.len()
     }
 
     pub fn gateway_of(&self, instance: Instance) -> Option<usize> {
@@ -123,8 +151,30 @@ impl Placement {
         }
     }
 
-    pub fn region_of(&self, process: Process) -> usize {
-        self.machine_of(process) / self.per_region
+    pub fn site_of(&self, process: Process) -> usize {
+        self.machine_of(process) / self.per_site
+    }
+
+    pub fn region_of(&self, instance: impl Into<Instance>) -> usize {
+        if self.regions > 1 { self.region_of_machine(self.group_of(instance)) } else { 0 }
+    }
+
+    pub fn region_of_machine(&self, machine: usize) -> usize {
+        machine * self.regions / self.groups
+    }
+
+    pub fn machines_in(&self, region: usize) -> Range<usize> {
+        let first = |region: usize| (region * self.groups).div_ceil(self.regions);
+        first(region)..first(region + 1)
+    }
+
+    /// Which of a host's cores an instance keeps, when a share of its machine's is taken. Machines that are played on one
+    /// host each count as having an equal part of it. One core always stays.
+    pub fn cores_left(&self, instance: Instance, stolen: f64, cores: usize) -> Range<usize> {
+        let (machine, machines) =
+            if self.hosts > 1 { (0, 1) } else { (self.group_of(instance), self.groups) };
+        let first = machine * cores / machines;
+        first..first + ((cores / machines) as f64 * (1.0 - stolen)).round().max(1.0) as usize
     }
 
     /// Empty for a mirror.
@@ -157,20 +207,26 @@ impl Placement {
         }
     }
 
-    /// A machine's journals go to the machines that follow it in its region, whose mirrors take turns.
+    /// A machine's journals go to the machines that follow it in its site, or to the regions that follow its own.
+    /// A machine's mirrors take turns.
     fn assign_mirrors(&mut self, plan: &Plan) {
-        let (machines, near, others) = (self.groups, self.per_region, (self.per_region - 1).max(1));
+        let (machines, near, others) = (self.groups, self.per_site, (self.per_site - 1).max(1));
         let mut turns = vec![0; machines];
+        let mut mirrors_of = BTreeMap::new();
         for (&owner, &home) in &self.machine_of {
             let mirror = |copy| {
                 let offset = if copy < self.copies { 1 + copy % others } else { 0 };
-                let machine = home - home % near + (home + offset) % near;
+                let machine = match self.regions {
+                    1 => home - home % near + (home + offset) % near,
+                    regions => self.across_regions(home, offset, offset / regions),
+                };
                 turns[machine] += 1;
                 machine + turns[machine] % (self.mirrors / machines) * machines
             };
-            self.mirrors_of
+            mirrors_of
                 .insert(owner, (0..self.copies + usize::from(plan.has_standby(owner))).map(mirror).collect());
         }
+        self.mirrors_of = mirrors_of;
     }
 }
 

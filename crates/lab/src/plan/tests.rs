@@ -155,8 +155,8 @@ fn in_regions_mirrors_stay_near_and_real_distance_replaces_the_added_delay() {
         let copies =
             || placement.mirrors_of(node).iter().map(|&mirror| Process::Mirror(mirror)).chain([node]);
         assert_eq!(BTreeSet::from_iter(copies().map(|copy| placement.machine_of(copy))).len(), 3);
-        assert!(copies().all(|copy| placement.region_of(copy) == placement.region_of(node)));
-        let is_added = placement.region_of(node) == placement.region_of(first)
+        assert!(copies().all(|copy| placement.site_of(copy) == placement.site_of(node)));
+        let is_added = placement.site_of(node) == placement.site_of(first)
             && plan.nodes[index].country != plan.nodes[0].country;
         assert_eq!(plan.round_trip(first, node).as_millis(), if is_added { 100 } else { 0 });
     }
@@ -171,4 +171,56 @@ fn killing_the_dead_only_moves_the_undo() {
     let dead = |ms| plan.schedule.condition(Process::Node(0), WARM_UP + Duration::from_millis(ms)).dead;
     assert_eq!((dead(999), dead(2500), dead(4000)), (None, Some(Disk::Old), None));
     assert!(dead(3500).is_some());
+}
+
+#[test]
+fn on_the_globe_no_detour_is_quicker_and_distances_are_those_of_real_cities() {
+    let globe =
+        plan("nodes = 90\nhubs = 2\nmethods = 2\ncountries = 45\nwan_ms = [1, 1]\nglobe = true", "", 1);
+    let ms = |a, b| globe.round_trip(Process::Node(a), Process::Node(b)).as_secs_f64() * 1e3;
+    for (a, b) in (0..45).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        assert!(
+            ms(a, b) == ms(b, a) && ms(a, b) > 10.0 && (0..45).all(|via| ms(a, via) + ms(via, b) > ms(a, b))
+        );
+    }
+    // New York to itself, to London and to Sydney.
+    assert_eq!([45, 7, 21].map(|node| ms(0, node).round()), [10.0, 94.0, 250.0]);
+}
+
+#[test]
+fn each_of_three_regions_has_one_voter_and_the_standby_is_away_from_its_primary() {
+    let network = format!("{MEDIUM}\nstandbys = 'all'\nregions = 3\nregion_ms = 30");
+    for hosts in [1, 3, 8, 32] {
+        let plan = plan(&network, "[[event]]\nat_s = 1\nkind = 'region-loss'\npick = 'busiest-hub'", hosts);
+        let placement = &plan.placement;
+        let lost = placement.region_of(Process::Hub(busiest_hubs(&plan)[0]));
+        assert!(plan.schedule.losses().keys().copied().eq(placement.machines_in(lost)));
+        for process in plan.processes().filter(|process| plan.has_standby(*process)) {
+            let voters = || placement.mirrors_of(process).iter().map(|&mirror| Process::Mirror(mirror));
+            assert_eq!(sorted(voters().map(|it| placement.region_of(it))), [0, 1, 2], "{process}");
+            let [primary, standby] = [1, 2].map(|number| Instance { process, number });
+            assert_ne!(placement.region_of(primary), placement.region_of(standby));
+            let round_trip =
+                |instance, other| plan.delay(instance, other) + plan.delay(other.into(), process);
+            for instance in [primary, standby] {
+                assert_eq!(voters().map(|it| round_trip(instance, it).as_millis()).sum::<u128>(), 60);
+            }
+            let is_up = |it: &Instance| plan.schedule.condition_of(*it, plan.end()).is_sound();
+            let left = sorted(plan.instances_of(process).filter(is_up).map(|it| placement.region_of(it)));
+            assert!(left.len() == 2 && !left.contains(&lost), "{process} is left in {left:?}");
+        }
+    }
+}
+
+#[test]
+fn each_takeover_strikes_only_the_instance_that_serves_by_then() {
+    let event = "[[event]]\nat_s = 1\nevery_s = 10\nkind = 'takeover'\npick = 'busiest-sender'";
+    let plan = plan(&format!("{MEDIUM}\nstandbys = 'all'"), event, 1);
+    let process = Process::Node(ranked(plan.demand.sends.iter().copied())[0]);
+    let frozen = |s| {
+        let at = WARM_UP + Duration::from_secs(s);
+        Vec::from_iter(plan.instances().filter(|it| plan.schedule.condition_of(*it, at).paused))
+    };
+    let [first, second] = [1, 2].map(|number| Instance { process, number });
+    assert_eq!([0, 2, 12].map(frozen), [vec![], vec![first], vec![first, second]]);
 }

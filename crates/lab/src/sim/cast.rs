@@ -68,11 +68,12 @@ pub fn mesh(
     };
     let planned = plan.clone();
     let is_apart = |process| matches!(process, Process::Mirror(APART..));
-    let round_trip =
-        move |a, b| if is_apart(a) || is_apart(b) { Duration::ZERO } else { planned.round_trip(a, b) };
+    let delay = move |a: Instance, b| {
+        if is_apart(a.process) || is_apart(b) { Duration::ZERO } else { planned.delay(a, b) }
+    };
     let mut programs = plan.instances().map(program).collect();
     world.inspect(|world| cast_for(world, &mut programs, &addresses));
-    let mut mesh = Mesh::new(programs, plan.treasury_key(), round_trip, hardware, plan.rng("simulator", 0))?;
+    let mut mesh = Mesh::new(programs, plan.treasury_key(), delay, hardware, plan.rng("simulator", 0))?;
     mesh.slow_lines(|process| matches!(process, Process::Node(node) if !plan.schedule.is_hostile(node)));
     Ok(mesh)
 }

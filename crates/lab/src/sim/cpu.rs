@@ -1,11 +1,14 @@
 //! What work costs, and the cores that all processes share. `journal/lab-truth.md` compares it with drills.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
 use std::time::Duration;
 
 use tallow_scheduler::Ticks;
 use tallow_wire::Time;
+
+use super::network::HostId;
 
 /// The kernel counts in ticks of this length.
 const TICK: Duration = Duration::from_millis(10);
@@ -46,8 +49,55 @@ impl Costs {
     };
 }
 
+/// All the cores. A process that is confined to a few waits for those too.
+pub struct Processors {
+    all: Cores,
+    /// By their first core and their count.
+    few: BTreeMap<(usize, usize), Cores>,
+    confined: BTreeMap<HostId, (usize, usize)>,
+}
+
+impl Processors {
+    pub fn new(count: usize) -> Self {
+        Self { all: Cores::new(count), few: BTreeMap::new(), confined: BTreeMap::new() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.free_at.len()
+    }
+
+    pub fn confine(&mut self, host: HostId, to: Option<Range<usize>>) {
+        self.confined.remove(&host);
+        self.confined.extend(to.map(|cores| (host, (cores.start, cores.len()))));
+    }
+
+    /// Returns when the work starts.
+    pub fn take(&mut self, host: HostId, now: Time, cost: Duration) -> Time {
+        let start = self.all.take(now, cost);
+        self.few_of(host).map_or(start, |few| start.max(few.take(now, cost)))
+    }
+
+    pub fn spent(&self) -> Duration {
+        self.all.spent
+    }
+
+    pub fn wait_for_disk(&mut self, time: Duration) {
+        self.all.synced += time;
+    }
+
+    pub fn ticks(&mut self, host: HostId, now: Time) -> Ticks {
+        let of_few = self.few_of(host).map(|few| few.ticks(now));
+        of_few.unwrap_or_else(|| self.all.ticks(now))
+    }
+
+    fn few_of(&mut self, host: HostId) -> Option<&mut Cores> {
+        let &few @ (_, count) = self.confined.get(&host)?;
+        Some(self.few.entry(few).or_insert_with(|| Cores::new(count)))
+    }
+}
+
 /// Work is served in the order in which it comes, by the first core that is free.
-pub struct Cores {
+struct Cores {
     free_at: BinaryHeap<Reverse<Time>>,
     spent: Duration,
     /// The sum of all waits for a disk.
@@ -64,13 +114,13 @@ struct Reading {
 }
 
 impl Cores {
-    pub fn new(count: usize) -> Self {
+    fn new(count: usize) -> Self {
         let (spent, synced, last) = Default::default();
         Self { free_at: vec![Reverse(Time(0)); count].into(), spent, synced, last }
     }
 
     /// Returns when the work starts.
-    pub fn take(&mut self, now: Time, cost: Duration) -> Time {
+    fn take(&mut self, now: Time, cost: Duration) -> Time {
         if cost.is_zero() {
             return now;
         }
@@ -81,16 +131,8 @@ impl Cores {
         start
     }
 
-    pub fn spent(&self) -> Duration {
-        self.spent
-    }
-
-    pub fn wait_for_disk(&mut self, time: Duration) {
-        self.synced += time;
-    }
-
     /// As on Linux, a core is not idle while a thread that ran there waits for a disk. Waits fall on cores at random.
-    pub fn ticks(&mut self, now: Time) -> Ticks {
+    fn ticks(&mut self, now: Time) -> Ticks {
         let Reading { at, worked: worked_before, synced, ticks } = self.last;
         if now >= at + TICK {
             let worked =

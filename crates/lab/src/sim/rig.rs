@@ -126,8 +126,10 @@ impl Layout {
     pub fn start(self, seed: u64) -> Rig {
         let (hardware, rng) = (self.hardware, ChaCha8Rng::seed_from_u64(seed));
         let far = self.far_mirror;
-        let round_trip = move |a, b| if [a, b].contains(&MIRRORS[1]) { far } else { Duration::ZERO };
-        let mesh = Mesh::new(self.programs(), key("operator"), round_trip, hardware, rng);
+        let delay = move |a: crate::plan::Instance, b| {
+            if [a.process, b].contains(&MIRRORS[1]) { far / 2 } else { Duration::ZERO }
+        };
+        let mesh = Mesh::new(self.programs(), key("operator"), delay, hardware, rng);
         let (mesh, outputs, halts) = (mesh.expect("the settings are valid"), Vec::new(), Vec::new());
         let mut rig = Rig { mesh, outputs, halts, replies: BTreeMap::new(), issued: 0 };
         for (node, settings) in self.settings.iter().enumerate() {

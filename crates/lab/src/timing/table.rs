@@ -344,6 +344,7 @@ fn name_of(episode: &Episode) -> Option<&'static str> {
         Fault::Pause => "pauses",
         Fault::Cut { .. } => "cuts",
         Fault::Limp(_) => "a limp",
+        Fault::Steal { .. } => "lost cores",
         Fault::DiskSlow { .. } | Fault::DiskFull => "disks",
         _ => return None,
     })

@@ -2,6 +2,7 @@
 
 mod audit;
 mod bad_hour;
+mod conditions;
 mod delay;
 mod edge;
 mod found;

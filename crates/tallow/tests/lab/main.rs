@@ -1,5 +1,6 @@
 //! Whole networks of real processes, started as a user starts them.
 
+mod conditions;
 mod drills;
 mod timing;
 mod up;

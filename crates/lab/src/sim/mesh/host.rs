@@ -236,7 +236,7 @@ impl Mesh {
             let mut start = self.now;
             // Simulated logs are short, so that runs meet many checkpoints. Real ones are too rare to charge for.
             if matches!(file, FileId::Log(_)) && !self.hardware.costs.sync.is_zero() {
-                start = self.cores.take(self.now, self.hardware.costs.sync);
+                start = self.cores.take(id, self.now, self.hardware.costs.sync);
                 self.cores.wait_for_disk(takes);
             }
             self.schedule(id, start + takes + self.hosts[id].condition.sync_delay, Task::EndWrite(file));

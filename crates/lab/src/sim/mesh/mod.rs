@@ -16,7 +16,7 @@ use tallow_wire::{Conn, Endpoint, PublicKey, SecretKey, Time, WallTime, earliest
 
 use self::host::{Host, Task};
 use super::agenda::Agenda;
-use super::cpu::Cores;
+use super::cpu::Processors;
 use super::hardware::Hardware;
 use super::network::{HostId, Net};
 use super::operator::Operator;
@@ -55,7 +55,7 @@ pub struct Mesh {
     pub starts: Vec<(Time, Instance)>,
     agenda: Agenda<(HostId, u32, Task)>,
     hardware: Hardware,
-    cores: Cores,
+    cores: Processors,
     rng: ChaCha8Rng,
     notices: VecDeque<(Process, Notice)>,
     outputs: Vec<Output>,
@@ -63,11 +63,11 @@ pub struct Mesh {
 }
 
 impl Mesh {
-    /// Starts every process. `round_trip` is added to the hardware's delay.
+    /// Starts every process. `delay` is one way, and is added to the hardware's.
     pub fn new(
         programs: Vec<(Process, Program)>,
         operator: SecretKey,
-        round_trip: impl Fn(Process, Process) -> Duration + 'static,
+        delay: impl Fn(Instance, Process) -> Duration + 'static,
         hardware: Hardware,
         mut rng: ChaCha8Rng,
     ) -> Result<Self, String> {
@@ -77,17 +77,20 @@ impl Mesh {
         programs.push(Program::new(operator, Vec::new(), Role::Operator { hubs }));
 
         let keys: Vec<_> = programs.iter().map(|program| program.key.public()).collect();
-        let placed = processes.clone();
+        let number = |program: &Program| program.instance.unwrap_or(1);
+        let placed =
+            processes.iter().zip(&programs).map(|(&process, it)| Instance { process, number: number(it) });
+        let placed = Vec::from_iter(placed);
         let distance = move |a: HostId, b: HostId| {
             hardware.delay
-                + placed.get(a).zip(placed.get(b)).map_or(Duration::ZERO, |(a, b)| round_trip(*a, *b) / 2)
+                + placed.get(a).zip(placed.get(b)).map_or(Duration::ZERO, |(a, b)| delay(*a, b.process))
         };
         let is_first = |id: &usize| programs[*id].instance.is_none_or(|number| number == 1);
         let mut mesh = Self {
             now: Time(0),
             net: Net::new(&keys, Box::new(distance), hardware.delay, ChaCha8Rng::from_rng(&mut rng)),
             hosts: Vec::new(),
-            cores: Cores::new(hardware.cores_for(processes.chunk_by(PartialEq::eq).count())),
+            cores: Processors::new(hardware.cores_for(processes.chunk_by(PartialEq::eq).count())),
             ids: (0..processes.len()).filter(is_first).map(|id| (processes[id], id)).collect(),
             starts: Vec::new(),
             processes,
@@ -168,7 +171,7 @@ impl Mesh {
         let costs = self.hardware.costs;
         let spent = if has_backlog { costs.refusal } else { costs.api };
         life.rounds.requests.push_back((ticket, request, costs.api - spent));
-        self.cores.take(self.now, spent);
+        self.cores.take(id, self.now, spent);
         self.wake(id);
         true
     }
@@ -222,6 +225,15 @@ impl Mesh {
             _ => self.wake(id),
         }
         self.update_reach(id);
+    }
+
+    /// Keeps it to the cores that `left` picks, out of how many there are. `None` gives it all.
+    pub fn confine(
+        &mut self,
+        instance: Instance,
+        left: impl FnOnce(usize) -> Option<std::ops::Range<usize>>,
+    ) {
+        self.cores.confine(self.id_of(instance), left(self.cores.count()));
     }
 
     /// Takes the last `span` off the monotonic clock of a process that was paused for it, as a hypervisor may.

@@ -220,6 +220,9 @@ impl Run<'_> {
                 Some(troupe) => troupe.condition(instance, self.clock()),
                 None => self.plan.schedule.condition_of(instance, self.clock()),
             };
+            let placement = &self.plan.placement;
+            self.mesh
+                .confine(instance, |cores| Some(placement.cores_left(instance, condition.stolen?, cores)));
             self.mesh.set_condition(
                 instance,
                 Condition { paused: condition.stands_still(self.clock()), ..condition },
