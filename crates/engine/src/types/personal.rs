@@ -104,6 +104,7 @@ impl Personal for Reply {
             | Self::Routes(_)
             | Self::Bookmarks(_)
             | Self::Difference(_)
+            | Self::Phases(_)
             | Self::Export(..) => {}
         }
     }

@@ -1,5 +1,6 @@
 //! Where a payment's time goes at its sender. None of it is stored, and no decision reads it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,11 @@ use tallow_wire::{Time, Timings};
 use utoipa::ToSchema;
 
 use crate::business::Id;
+
+/// A payment is slow once it has taken this long.
+pub const SLOW_PAYMENT: Duration = Duration::from_secs(1);
+/// So many of the latest slow payments keep their phases after they have ended.
+const MAX_SLOW: usize = 4_096;
 
 /// What a payment waits for. It is in one phase at a time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -71,6 +77,10 @@ impl Phases {
     pub fn all(self) -> impl Iterator<Item = (PaymentPhase, Duration)> {
         PaymentPhase::ALL.into_iter().map(move |it| (it, self.of(it))).filter(|(_, time)| !time.is_zero())
     }
+
+    fn is_slow(&self) -> bool {
+        self.all().map(|(_, time)| time).sum::<Duration>() >= SLOW_PAYMENT
+    }
 }
 
 /// Times one payment.
@@ -119,6 +129,7 @@ pub(crate) struct PhaseLog {
     pub timings: [Timings; PaymentPhase::ALL.len()],
     /// Until the round's outputs are taken.
     pub this_round: Vec<EndedPayment>,
+    slow: VecDeque<(EntryKey, Phases)>,
 }
 
 impl PhaseLog {
@@ -126,5 +137,38 @@ impl PhaseLog {
         let ended = EndedPayment { key, id, at, phases: stopwatch.read(at) };
         ended.phases.all().for_each(|(phase, time)| self.timings[phase as usize].add(time));
         self.this_round.push(ended);
+        if ended.phases.is_slow() {
+            self.slow.drain(..(self.slow.len() + 1).saturating_sub(MAX_SLOW));
+            self.slow.push_back((key, ended.phases));
+        }
+    }
+
+    /// Empty unless the payment is slow. `pending` is its stopwatch, if it has not ended.
+    pub fn of_slow(&self, now: Time, key: EntryKey, pending: Option<Stopwatch>) -> Phases {
+        let ended = || self.slow.iter().rfind(|(slow, _)| *slow == key).map(|(_, phases)| *phases);
+        // While it is pending, no try is known to be its last.
+        let so_far = pending.map(|stopwatch| Stopwatch { last_try: Duration::ZERO, ..stopwatch }.read(now));
+        so_far.or_else(ended).filter(Phases::is_slow).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time(0) + Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn only_the_latest_slow_payments_keep_their_phases() {
+        let (mut log, mut stopwatch) = (PhaseLog::default(), Stopwatch::default());
+        stopwatch.begin(at(0), PaymentPhase::Lane);
+        let key = |number: usize| (number as u128).to_le_bytes();
+        (0..=MAX_SLOW).for_each(|number| log.add(at(1_000), key(number), None, stopwatch));
+        log.add(at(999), key(MAX_SLOW + 1), None, stopwatch);
+        let is_kept = |number| log.of_slow(at(0), key(number), None).of(PaymentPhase::Lane) == SLOW_PAYMENT;
+        assert_eq!([0, 1, MAX_SLOW, MAX_SLOW + 1].map(is_kept), [false, true, true, false]);
+        assert_eq!(log.timings[PaymentPhase::Lane as usize].count(), MAX_SLOW as u64 + 2);
     }
 }

@@ -172,6 +172,11 @@ pub enum Request {
         account: Name,
         key: String,
     },
+    /// Where a slow payment's time has gone. Answers [`Reply::Phases`].
+    Phases {
+        account: Name,
+        key: String,
+    },
     /// A page of the payments that are pending or in doubt, by account and then oldest first. Answers [`Reply::Pending`].
     Pending {
         account: Option<Name>,
@@ -358,6 +363,7 @@ pub enum Reply {
     Place(Option<u64>),
     Quote(Quote),
     Payment(Box<Payment>),
+    Phases(Box<super::phases::Phases>),
     /// With the cursor of the next page, if there is one.
     Pending(Vec<Payment>, Option<PendingCursor>),
     WaitingPayments((Vec<WaitingPayment>, Option<Name>)),

@@ -37,6 +37,7 @@ mod packets;
 mod parting;
 mod payees;
 mod payments;
+mod phases;
 mod prepared;
 mod previous_release;
 mod promised;

@@ -281,6 +281,7 @@ fn only_reads(request: &Request) -> bool {
                 | Request::FetchPrices
                 | Request::Nodes { .. }
                 | Payment { .. }
+                | Request::Phases { .. }
                 | Pending { .. }
                 | Quote { .. }
         )

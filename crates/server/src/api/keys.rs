@@ -20,7 +20,7 @@ pub(super) fn move_to_path(uri: &Uri) -> Option<Uri> {
     let (keys, others): (Vec<_>, Vec<_>) = uri.query()?.split('&').partition(|pair| pair.starts_with("key="));
     let ([key], (list, rest)) = (keys.as_slice(), split_after_list(uri.path())?) else { return None };
     // Otherwise the path names a key of its own, or the request would only seem to be about this one.
-    if !matches!(rest, "" | "/cancel" | "/refresh" | "/abandon" | "/accept" | "/reversal") {
+    if !matches!(rest, "" | "/cancel" | "/refresh" | "/abandon" | "/accept" | "/reversal" | "/phases") {
         return None;
     }
     let key: Vec<u8> = percent_decode_str(&key["key=".len()..].replace('+', " ")).collect();

@@ -2,6 +2,7 @@
 
 pub(super) mod outside;
 pub(super) mod pending;
+pub(super) mod phases;
 pub(super) mod repeats;
 
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub fn routes() -> Routes {
         .routes(routes!(cancel))
         .routes(routes!(abandon))
         .merge(pending::routes())
+        .merge(phases::routes())
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -159,7 +159,7 @@ impl OnePayment {
             let status = payment.status.context("the receiver has signed no status for this payment")?;
             return print(serde_json::to_string_pretty(&status.receipt)?);
         }
-        sent::report_in_full(node, &payment, is_left_to_retry(&payment).then_some(IF_A_ROW))
+        sent::report_in_full(node, &payment, is_left_to_retry(&payment).then_some(IF_A_ROW)).await
     }
 }
 

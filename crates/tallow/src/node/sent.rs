@@ -2,10 +2,13 @@
 
 use tallow_engine::business::PaymentStatus;
 use tallow_engine::{
-    AccountView, Address, LoggedAttempt, Order, Payee, Payment, PaymentState, Returned, Sums,
+    AccountView, Address, LoggedAttempt, Order, Payee, Payment, PaymentPhase, PaymentState, Returned,
+    SLOW_PAYMENT, Sums,
 };
 use tallow_money::Total;
-use tallow_server::api::{Cause, ClientError, Destination, NewPayment, Problem};
+use tallow_server::api::{
+    Cause, ClientError, Destination, NewPayment, PaymentPhases, PhaseTime, Problem, key_query,
+};
 
 use super::remote::Node;
 use crate::exit::Exit;
@@ -119,9 +122,32 @@ pub fn report(node: &Node, payment: &Payment) -> anyhow::Result<()> {
     show(node, payment, if payment.met_refusal() { way(payment) } else { String::new() }, None)
 }
 
-/// The same, with its attempts in any case. `more` follows the advice.
-pub fn report_in_full(node: &Node, payment: &Payment, more: Option<&str>) -> anyhow::Result<()> {
-    show(node, payment, way(payment), more)
+/// The same, with its attempts in any case, and its phases if it was slow. `more` follows the advice.
+pub async fn report_in_full(node: &Node, payment: &Payment, more: Option<&str>) -> anyhow::Result<()> {
+    show(node, payment, way(payment) + &phases(node, payment).await.unwrap_or_default(), more)
+}
+
+/// They only explain, so a node that cannot give them does not keep the outcome from being shown.
+async fn phases(node: &Node, payment: &Payment) -> Option<String> {
+    if node.format.json || payment.ended_at.is_some_and(|at| at.since(payment.at) < SLOW_PAYMENT) {
+        return None;
+    }
+    let path = node.account_path(&format!("/payments/phases?{}", key_query(&payment.order.key)));
+    let PaymentPhases { phases } = node.client.get(&path).await.ok()?;
+    let cells = |&PhaseTime { phase, ms }| {
+        let cause = match phase {
+            PaymentPhase::Price => "a maker's price",
+            PaymentPhase::Lane => "room on this node's lanes",
+            PaymentPhase::Line => "its turn among other payments",
+            PaymentPhase::Probe => "a probe of its route or its receiver",
+            PaymentPhase::Pause => "the pauses between tries",
+            PaymentPhase::Held => "a hub, the backup, a restore or the operator",
+            PaymentPhase::EarlierTries => "answers to its tries",
+            PaymentPhase::LastTry => "the answer to its last try",
+        };
+        row![cause, ms]
+    };
+    (!phases.is_empty()).then(|| format!("\n\n{}", table(["waited for", "ms"], phases.iter().map(cells))))
 }
 
 pub fn describe(node: &Node, payment: &Payment, way: String) -> anyhow::Result<()> {

@@ -13,6 +13,11 @@ fn a_pending_payment_is_listed_and_stays_in_doubt_until_its_receiver_answers() {
     let newest = |world: &World| world.json("alice", "tallow payments")[0]["sent"].clone();
     eventually("it is listed", || newest(&world)["order"]["key"] == "lost");
     assert_eq!(newest(&world)["state"], "pending");
+    // Bob has been sent a bundle or a probe, and has answered neither.
+    eventually("it shows what it waits for", || {
+        let shown = String::from_utf8(world.output("alice", "tallow payment lost", 4).stdout).unwrap();
+        shown.contains("answers to its tries") || shown.contains("a probe of its route")
+    });
 
     world.fail("alice", "tallow payment lost --abandon", 4);
     let abandoned = newest(&world);

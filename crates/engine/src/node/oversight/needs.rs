@@ -38,6 +38,7 @@ impl Node {
             | Request::WaitingPayments { .. }
             | Request::Edition { rows: None, .. }
             | Request::Payment { .. }
+            | Request::Phases { .. }
             | Request::Pending { .. }
             | Request::UnpaidPackets { .. }
             | Request::Status

@@ -230,6 +230,11 @@ impl Payments {
         }
     }
 
+    pub(crate) fn phases_of(&self, now: Time, account: Name, key: &str) -> Reply {
+        let key = entry_key(KIND, account, key);
+        Reply::Phases(self.phases.of_slow(now, key, self.sending.get(&key).map(|it| it.stopwatch)).into())
+    }
+
     /// For one that [`Self::find`] finds. [`Self::abandon`] then only shows it.
     pub(crate) fn has_ended(&self, account: Name, key: &str) -> bool {
         !self.sending.contains_key(&entry_key(KIND, account, key))
