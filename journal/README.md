@@ -10,6 +10,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Flights](flights.md) | Journalling each forward and asking by id, which replaced sending again and blame |
 | [The witness](witness.md) | Following a flight across restarts, from the frames alone |
 | [Timing](timing.md) | How a drill finds where the time goes, and what that costs |
+| [Honest conditions](honest-conditions.md) | The globe, regions and stolen cores, and a delay that only the lab added |
 | [Voters](voters.md) | One quorum rule, and three machines |
 | [Settings](settings.md) | One home for each setting and token |
 | [Approvals](approvals.md) | Where the rule for two people lives, and the ways round it |
