@@ -180,8 +180,16 @@ impl Transport for Distant {
         }
     }
 
+    /// Frames travel while their sender rests.
     fn wait_expedited(&mut self, timeout: Duration) -> io::Result<bool> {
-        self.sockets.wait_expedited(timeout)
+        let until = Instant::now() + timeout;
+        loop {
+            let was_woken = self.sockets.wait_expedited(self.next_stop(Some(until)).unwrap_or(timeout))?;
+            self.let_leave();
+            if was_woken || Instant::now() >= until {
+                return Ok(was_woken);
+            }
+        }
     }
 
     fn read_more(&mut self) -> bool {
