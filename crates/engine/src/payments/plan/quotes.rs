@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallow_ilp::Code;
 use tallow_journal::Context;
 use tallow_money::{Amount, Method, Name, Ppm, Round, Total};
 use tallow_wire::NodeId;
@@ -172,7 +173,6 @@ impl Payments {
     fn make_firm(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, plan: &Plan, mut enquiry: Enquiry) {
         let Enquiry { ticket, from, to, tariff, amount, .. } = enquiry;
         let (own, check) = (host.funding.decimals_of(to.method).ok().flatten(), enquiry.check.clone());
-        let unreachable = |cause: &str| Err(Refusal::Unreachable(cause.into()));
         let quote =
             if let Some(decimals) = own.or(self.remittances.decimals.get(&(to.node, to.method)).copied()) {
                 self.issue(cx, host, (*enquiry.firm.expect("it is firm"), tariff), (plan, amount), decimals)
@@ -183,7 +183,7 @@ impl Payments {
                 {
                     return;
                 }
-                unreachable("the receiver has not said to how many decimals its hub keeps the asset")
+                Err(Refusal::Busy("the receiver has yet to say to how many decimals its hub keeps the asset"))
             };
         host.parts.gate.reply(cx, ticket, quote.map(|quote| firm_reply(quote, check)));
     }
@@ -291,6 +291,12 @@ impl Payments {
             Err(stuck) if sets_minimum && enquiry.firm.is_none() => {
                 (enquiry.needs_minimum, enquiry.fetches) = (Some(Rejection::from(stuck).reject.message), 0);
                 return self.enquire(cx, host, enquiry);
+            }
+            // A payment would wait for its receiver, and a remittance begins with its quote.
+            Err(Stuck::ForNow(why))
+                if enquiry.firm.is_some() && why.reject.code == Code::T01_PEER_UNREACHABLE =>
+            {
+                Refusal::Busy("there is no firm quote now: no route to the receiver can be used just now")
             }
             Err(stuck) => {
                 let reject = Rejection::from(stuck).reject;

@@ -1,0 +1,34 @@
+"""A firm quote is refused for good while its receiver has restarted, and has yet to hear from its hub.
+
+With --down the receiver is away, and the refusal must be one to try again. With --control it stays up.
+"""
+
+import signal
+import sys
+
+from firm import CONTROL, call, run
+from operators import Network, need
+from remitting import Remitting
+
+
+def case(net: Network) -> tuple[bool, str, str]:
+    it = Remitting(net)
+    statuses: list[int] = []
+
+    def is_answered() -> bool:
+        order = {"key": "k", "to": it.to, "amount": "20"}
+        statuses.append(call(it.sender, "POST", "/v1/accounts/amina/quotes", order, it.token)[0])
+        return statuses[-1] != 429
+
+    if not CONTROL:
+        it.receiver.stop()
+        need("the maker to miss it", lambda: not it.way.maker.peers()["receiver"]["up"])
+        if "--down" in sys.argv:
+            for _ in range(20):
+                is_answered()
+        it.receiver.start()
+    need("an answer", is_answered, 60)
+    return set(statuses) <= {200, 429}, "429 until it is 200", f"{sorted(set(statuses))}"
+
+
+run(case)
