@@ -184,7 +184,8 @@ impl Accounts {
         amount: Total,
     ) -> Result<(), Rejection> {
         if amount > self.room(name, account, method) {
-            return Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the account is at its ceiling"));
+            return Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, "the account is at its ceiling")
+                .because(crate::FailureCause::ReceiverFull));
         }
         Ok(())
     }

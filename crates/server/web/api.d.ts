@@ -253,7 +253,7 @@ declare namespace Api {
     sent: Amount;
     delivered: Amount;
     in_doubt: Amount;
-    failure: { code: string; message: string; advice?: string } | null;
+    failure: { code: string; message: string; cause: string; next_step: string; advice: string } | null;
   }
 
   type Attempt = {

@@ -20,6 +20,9 @@ const PARSERS_WORDS = /^Failed to deserialize [^:]*: (\w+: )?| at line \d+ colum
 
 /** The server answered, and said no. */
 export class Refused extends Error {
+  /** The API's `cause`. @type {string | undefined} */
+  reason;
+
   /** @param {number} status @param {string} message @param {Api.Payment} [earlier] The one that a payment may repeat. */
   constructor(status, message, earlier) {
     super(message);
@@ -56,7 +59,8 @@ export async function call(path, body, method = "POST") {
   const message = answer?.error?.message ?? `the server answered ${response.status}`;
   if (answer?.error?.approval) throw new Awaiting(response.status, message);
   if (answer?.error?.rejection) throw new Rejected(response.status, message);
-  throw new Refused(response.status, message.replace(PARSERS_WORDS, ""), answer?.earlier);
+  const refusal = new Refused(response.status, message.replace(PARSERS_WORDS, ""), answer?.earlier);
+  throw Object.assign(refusal, { reason: answer?.error?.cause });
 }
 
 /**

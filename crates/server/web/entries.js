@@ -62,8 +62,8 @@ export function adviceFor({ state, outcome, order, sent: paid, delivered, outsid
       ? "The receiver got nothing. Get a new quote to try again."
       : `This try came back. ${LEFT_TO_ITS_SENDER}`;
   // A refund or a return is asked for again, and must not be finished by hand.
-  if (failure?.advice?.startsWith("Ask for it again")) return failure.advice;
-  if (failure?.advice?.includes("not pay")) return failure.advice.replace("under a new key", "again");
+  if (failure?.next_step === "ask_again") return failure.advice;
+  if (failure?.next_step === "do_not_pay") return failure.advice.replace("under a new key", "again");
   // The amount of an order for an exact sum is only a limit.
   const { exact } = order.minimum;
   const rest = exact
@@ -71,7 +71,7 @@ export function adviceFor({ state, outcome, order, sent: paid, delivered, outsid
     : inFull(fromUnits(toUnits(order.amount) - toUnits(paid)), order.from);
   if (state === "partial") return `Do not pay all of it again: only ${rest} is left to pay.`;
   if (!failure?.advice) return "";
-  if (!failure.advice.includes(" key"))
+  if (failure.next_step === "find_out")
     return isOwn ? failure.advice : `${failure.advice} ${LEFT_TO_ITS_SENDER}`;
   if (!isOwn) return LEFT_TO_ITS_SENDER;
   if (failure.code === "F04") return "Get a new quote, and allow more under it if the price keeps moving.";

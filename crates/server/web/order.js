@@ -6,6 +6,8 @@ import { inFull, toUnits } from "./format.js";
 const MAX_MEMO_BYTES = 256;
 const DESTINATION = /^(g\.tallow(\.[\w-]+){4}|[\w-]+@[\w-]+)$/;
 const CHECK_ADDRESS = "check the address, which has the form g.tallow.NODE.CURRENCY.HUB.ACCOUNT";
+const NO_WAY = "nothing leads to that receiver, so check the address and its currency";
+const TOO_MUCH = "the network cannot carry that much now, so pay less";
 
 /** @param {string} to @param {string} memo */
 export function checkTyped(to, memo) {
@@ -19,15 +21,16 @@ export function checkTyped(to, memo) {
 /** The node's refusals of a quote speak of its own parts. @param {unknown} error @returns {never} */
 export function explainNoQuote(error) {
   if (!(error instanceof Refused)) throw error;
-  /** @type {[string, string][]} */
-  const wordings = [
-    ["only a Tallow address", CHECK_ADDRESS],
-    ["no announced lanes", "nothing leads to that receiver, so check the address and its currency"],
-    ["receiver has no such account", "the receiver has no such account, so check the address"],
-    ["too little room", "the network cannot carry that much now, so pay less"],
-  ];
-  const plain = wordings.find(([words]) => error.message.includes(words))?.[1];
-  throw new Refused(error.status, plain ?? error.message);
+  /** @type {Record<string, string>} */
+  const wordings = {
+    not_accepted: CHECK_ADDRESS,
+    no_route: NO_WAY,
+    unknown_node: NO_WAY,
+    no_such_account: "the receiver has no such account, so check the address",
+    maker_full: TOO_MUCH,
+    no_cover: TOO_MUCH,
+  };
+  throw new Refused(error.status, wordings[error.reason ?? ""] ?? error.message);
 }
 
 /** A quote is given whoever asks, and whatever the account holds. @param {Api.Account} account @param {Api.Quote} quote */

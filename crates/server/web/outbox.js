@@ -305,7 +305,7 @@ onPress(byId("outbox"), {
     const error = await answered;
     // The node has found no payment under the key, and would refuse one that is still in transit in the same way.
     if (error instanceof Awaiting) update(key, { refusal: explain(error), awaitsApproval: true });
-    if (error instanceof Refused && (error.earlier || error.message.includes("the quote has expired"))) {
+    if (error instanceof Refused && (error.earlier || error.reason === "quote_expired")) {
       update(key, { refusal: explain(error) });
     }
     showOutbox();

@@ -1,13 +1,14 @@
 """A firm quote is refused for good while its receiver has restarted, and has yet to hear from its hub.
 
-With --down the receiver is away, and the refusal must be one to try again. With --control it stays up.
+Here the hub is paused meanwhile, and the quote must be given without it. With --down the quote is also asked for while
+the receiver is away, and the refusal must be one to try again. With --control it stays up.
 """
 
 import signal
 import sys
 
 from firm import CONTROL, call, run
-from operators import Network, need
+from operators import Network, need, within
 from remitting import Remitting
 
 
@@ -26,9 +27,10 @@ def case(net: Network) -> tuple[bool, str, str]:
         if "--down" in sys.argv:
             for _ in range(20):
                 is_answered()
+        net.hubs[0].process.send_signal(signal.SIGSTOP)
         it.receiver.start()
-    need("an answer", is_answered, 60)
-    return set(statuses) <= {200, 429}, "429 until it is 200", f"{sorted(set(statuses))}"
+    within(60, is_answered)
+    return set(statuses) <= {200, 429} and statuses[-1] == 200, "429 until it is 200", f"{sorted(set(statuses))}"
 
 
 run(case)

@@ -130,7 +130,7 @@ impl Node {
             && let Err(refusal) = self.oversight.check(caller, request.role().into())
         {
             return Err(if self.is_used(cx, row) {
-                Refusal::forbidden_repeat(refusal)
+                Refusal::ForbiddenRepeat(refusal.to_string())
             } else {
                 refusal.into()
             });

@@ -161,7 +161,7 @@ impl Node {
             Change::Peer(name, None) => removed = self.settings.peers.get(name).map(|peer| peer.key),
             Change::Account(name, None) => {
                 self.accounts.close(*name);
-                self.payments.stop_all(cx, *name, "the account was closed");
+                self.payments.stop_all(cx, *name, crate::types::cause::ACCOUNT_CLOSED);
             }
             _ => {}
         }

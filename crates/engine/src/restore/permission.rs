@@ -3,18 +3,16 @@
 use tallow_wire::WallTime;
 
 use super::RestoreState;
-use crate::types::failure::{REJECTED, UNFOUND, UNFOUND_AGAIN};
+use crate::types::cause::{QUOTE_LOST, REJECTED, Stock, UNFOUND, UNFOUND_AGAIN};
 use crate::types::order::Purpose;
-
-const QUOTE_IS_LOST: &str = "the quote has expired, or a restore has lost it: ask for a new one";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Permission {
     Send(LostTwin),
     /// It sends nothing, and books what its receiver has under its key. If that is nothing, it fails with this cause.
-    OnlyAsk(&'static str),
+    OnlyAsk(Stock),
     /// Its receiver cannot be asked. If the operator says that it was not paid, it fails with this cause, or else is sent.
-    AwaitOperator(Option<&'static str>),
+    AwaitOperator(Option<Stock>),
 }
 
 /// Whether the lost books may have had a payment under the same key.
@@ -64,7 +62,7 @@ impl RestoreState {
         }
         let (order, expects_repeats) = (describe(), self.expects_repeats(now));
         let bar = self.why_only_ask(&order);
-        let cause = bar.or((order.is_quote_gone && expects_repeats).then_some(QUOTE_IS_LOST));
+        let cause = bar.or((order.is_quote_gone && expects_repeats).then_some(QUOTE_LOST));
         match (order.to, cause) {
             (Destination::Outside, _) if self.may_pay_twice() || order.is_key_doubted => {
                 Permission::AwaitOperator(cause)
@@ -84,7 +82,7 @@ impl RestoreState {
         }
     }
 
-    fn why_only_ask(&self, order: &NewOrder) -> Option<&'static str> {
+    fn why_only_ask(&self, order: &NewOrder) -> Option<Stock> {
         // Until then a repeat goes on from this try to the later ones.
         if order.is_rejected && !self.may_pay_twice() {
             return Some(REJECTED);

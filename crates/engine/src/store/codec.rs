@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tallow_wire::{Malformed, with_scratch};
 
 /// The version that this program writes.
-pub(super) const VERSION: u8 = 5;
+pub(super) const VERSION: u8 = 6;
 /// Version 1 had no mark, and began with a variant's number, which was under this. Later ones begin with this plus
 /// their version, which version 1's program refuses as an unknown variant.
 const MARK: u8 = 64;
@@ -63,8 +63,10 @@ pub(super) fn read_whole<'a, T: Stored<'a>>(bytes: &'a [u8]) -> Result<T, Malfor
 /// It names every field with its type, so a change to the type does not compile until its layout says how old
 /// data is read. `#[since(2, default)]` marks a field that earlier versions lack. The default may use earlier fields.
 /// So may the value after a field's `=>`, which writes and reads that field, and can leave out what they say already.
+/// `before 6 => mend` after a struct has that function finish one that an earlier version wrote.
 macro_rules! layout {
-    (struct $type:ty { $($(#[since $since:tt])? $field:ident: $kind:ty $(=> $base:expr)?),* $(,)? }) => {
+    (struct $type:ty { $($(#[since $since:tt])? $field:ident: $kind:ty $(=> $base:expr)?),* $(,)? }
+     $(before $version:literal => $mend:expr)?) => {
         impl<'a> Stored<'a> for $type {
             fn write(&self, out: &mut Vec<u8>) {
                 let Self { $($field),* } = self;
@@ -73,7 +75,9 @@ macro_rules! layout {
 
             fn read(from: &mut Reader<'a>) -> Result<Self, Malformed> {
                 $(let $field: $kind = layout!(@read from $($since)? $(=> $base)?);)*
-                Ok(Self { $($field),* })
+                let read = Self { $($field),* };
+                $(let read = if from.version < $version { $mend(read) } else { read };)?
+                Ok(read)
             }
         }
     };

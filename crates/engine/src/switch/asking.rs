@@ -15,7 +15,7 @@ use crate::frame::{BundleId, Features, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
 use crate::link::{LinkId, not_keeping_up};
 use crate::store::Record;
-use crate::types::failure::NOT_ARRIVED;
+use crate::types::cause::NOT_ARRIVED;
 use crate::types::upstream::Upstream;
 
 const IDS_PER_PAGE: usize = 8_192;
@@ -215,7 +215,7 @@ impl Switch {
         let mut is_known = kept.is_some();
         let frame = kept.unwrap_or_else(|| {
             let rejection = match memory {
-                Memory::Whole => Rejection::new(Code::T01_PEER_UNREACHABLE, NOT_ARRIVED),
+                Memory::Whole => NOT_ARRIVED.into(),
                 _ => Rejection::new(Code::R00_TRANSFER_TIMED_OUT, "the node's books may lack the bundle"),
             };
             Rc::from(encode(&Frame::Reject(id, self.signed(parts, rejection))))

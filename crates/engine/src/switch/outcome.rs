@@ -5,6 +5,7 @@ use tallow_ilp::Code;
 use crate::frame::Rejection;
 use crate::prices;
 use crate::routes::{self, Refusal};
+use crate::types::cause::FailureCause;
 
 /// How a payment's bundle ended.
 #[derive(Debug)]
@@ -41,12 +42,16 @@ impl From<prices::Refusal> for Rejection {
             LossLimit, NoDepth, NoFunds, Nothing, OffMarket, OverDepth, Overflow, Paused, PositionLimit,
             Stale, Unconfirmed, UnknownPair,
         };
-        let code = match refusal {
-            Nothing => Code::R01_INSUFFICIENT_SOURCE_AMOUNT,
-            Overflow => Code::F08_AMOUNT_TOO_LARGE,
-            NoDepth | NoFunds | OverDepth | PositionLimit => Code::T04_INSUFFICIENT_LIQUIDITY,
-            Stale | LossLimit | Paused | OffMarket | Unconfirmed | UnknownPair => Code::T99_APPLICATION_ERROR,
+        let (code, cause) = match refusal {
+            Nothing => (Code::R01_INSUFFICIENT_SOURCE_AMOUNT, FailureCause::TooSmall),
+            Overflow => (Code::F08_AMOUNT_TOO_LARGE, FailureCause::TooLarge),
+            NoDepth | NoFunds | OverDepth | PositionLimit => {
+                (Code::T04_INSUFFICIENT_LIQUIDITY, FailureCause::MakerFull)
+            }
+            Stale => (Code::T99_APPLICATION_ERROR, FailureCause::NoLivePrice),
+            OffMarket | Unconfirmed => (Code::T99_APPLICATION_ERROR, FailureCause::NeedsMinimum),
+            LossLimit | Paused | UnknownPair => (Code::T99_APPLICATION_ERROR, FailureCause::NoPrice),
         };
-        Self::new(code, refusal.to_string())
+        Self::new(code, refusal.to_string()).because(cause)
     }
 }

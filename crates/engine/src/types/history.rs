@@ -15,8 +15,9 @@ use crate::business::{Action, Id, Invoice, Review};
 use crate::business::{PayeeDetails, Payer, PaymentStatus};
 use crate::prices::{Hedge, Trade};
 use crate::types::address::Address;
+use crate::types::cause::FailureCause;
 pub(crate) use crate::types::failure::Failure;
-use crate::types::failure::{LoggedAttempt, OVERTAKEN};
+use crate::types::failure::LoggedAttempt;
 use crate::types::order::Order;
 use crate::types::origin::Origin;
 
@@ -166,7 +167,7 @@ impl Payment {
 
     /// Whether its log shows a second copy of a late piece.
     pub fn was_copied(&self) -> bool {
-        self.attempt_log.iter().any(|attempt| attempt.refused_by.is_none() && attempt.message == OVERTAKEN)
+        self.attempt_log.iter().any(|attempt| attempt.cause == Some(FailureCause::Overtaken))
     }
 
     /// The method or asset of `minimum` and `delivered`, for people. Empty until an outside receiver has said.

@@ -3,7 +3,9 @@
 pub mod address;
 pub mod advice;
 pub mod band;
+pub mod cause;
 pub mod demand;
+pub mod earlier_words;
 pub mod event;
 pub mod failure;
 pub mod folding;

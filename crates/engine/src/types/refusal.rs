@@ -2,6 +2,7 @@
 
 use tallow_money::{Method, Name, Total};
 
+use crate::types::cause::FailureCause;
 use crate::types::order::Order;
 
 pub const LONGEST_KEY: usize = 128;
@@ -29,6 +30,12 @@ pub enum Refusal {
     /// The caller's token lacks the role.
     #[error("{0}")]
     Forbidden(String),
+    /// The same, where an earlier request has had the key.
+    #[error("{0}, and the key has been used before")]
+    ForbiddenRepeat(String),
+    /// It has expired, or a firm one has been paid or withdrawn.
+    #[error("{0}")]
+    QuoteGone(&'static str),
     /// It is carried out if the approval with this id is given.
     #[error("{}", tallow_oversight::Refusal::Waits(*.0))]
     Waits(Name),
@@ -46,8 +53,8 @@ pub enum Refusal {
     #[error("the token has been replaced, or its account has been closed")]
     Unauthorized,
     /// A quote found no route or no price.
-    #[error("{0}")]
-    Unreachable(String),
+    #[error("{1}")]
+    Unreachable(FailureCause, String),
     /// Worth trying again shortly.
     #[error("{0}")]
     Busy(&'static str),
@@ -71,21 +78,18 @@ impl Refusal {
         matches!(self, Self::Busy(_) | Self::HubDown(_))
     }
 
+    pub fn cause(&self) -> Option<FailureCause> {
+        match self {
+            Self::Unreachable(cause, _) => Some(*cause),
+            Self::QuoteGone(_) => Some(FailureCause::QuoteExpired),
+            Self::HubDown(_) => Some(FailureCause::HubDown),
+            Self::NotBackedUp => Some(FailureCause::NotBackedUp),
+            _ => None,
+        }
+    }
+
     pub(crate) fn no_account(name: Name) -> Self {
         Self::NotFound(format!("there is no account named {name}"))
-    }
-}
-
-const KEY_USED: &str = ", and the key has been used before";
-
-impl Refusal {
-    /// For a token that lacks the role, where an earlier request has had the key.
-    pub(crate) fn forbidden_repeat(cause: impl ToString) -> Self {
-        Self::Forbidden(cause.to_string() + KEY_USED)
-    }
-
-    pub fn is_forbidden_repeat(&self) -> bool {
-        matches!(self, Self::Forbidden(cause) if cause.ends_with(KEY_USED))
     }
 }
 

@@ -91,7 +91,7 @@ fn a_quote_is_refused_if_its_payment_cannot_go() {
     for (layout, amount) in [(Rig::line(3), 600), (over_its_hold, 300)] {
         let mut rig = layout.start(3);
         let whole = rig.order(2, units(amount));
-        assert!(matches!(quote(&mut rig, &whole), Err(Refusal::Unreachable(_))));
+        assert!(matches!(quote(&mut rig, &whole), Err(Refusal::Unreachable(..))));
         let refused = pay(&mut rig, 0, whole);
         assert_eq!((refused.attempts, code(&refused)), (0, "F08"));
 
@@ -240,7 +240,7 @@ fn a_whole_payment_that_is_larger_than_the_ladder_is_not_quoted_and_fails_at_onc
     feed(&mut rig, euros, "1.25");
     let to = Address { method: euros, ..Rig::address(2) }.into();
     let order = Order { to, ..rig.order(2, units(6_000)) };
-    assert!(matches!(quote(&mut rig, &order), Err(Refusal::Unreachable(_))));
+    assert!(matches!(quote(&mut rig, &order), Err(Refusal::Unreachable(..))));
     let began = rig.mesh.now();
     let refused = pay(&mut rig, 0, order);
     assert_eq!((refused.state, refused.attempts), (PaymentState::Failed, 0));

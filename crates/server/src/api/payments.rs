@@ -103,7 +103,7 @@ async fn quote(
 ) -> Result<Json<Quote>, ApiError> {
     let from = ask.from.unwrap_or(sender.account.method);
     let Payee::Mesh(to) = ask.to.payee(&api, sender.name) else {
-        return Err(ApiError::invalid("only a Tallow address or a swap can be quoted"));
+        return Err(ApiError::unquotable());
     };
     let (account, mode) = (sender.name, ask.mode);
     let request = match (ask.amount, ask.deliver) {

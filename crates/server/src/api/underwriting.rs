@@ -112,7 +112,7 @@ impl NewFirmQuote {
     ) -> Result<tallow_engine::Request, ApiError> {
         let Self { key, from, to, amount, deliver, expires_in_s, unfunded, payee } = self;
         let Payee::Mesh(to) = to.payee(api, account) else {
-            return Err(ApiError::invalid("only a Tallow address or a swap can be quoted"));
+            return Err(ApiError::unquotable());
         };
         let fixed = match (amount, deliver) {
             (Some(amount), None) => Fixed::Paid(amount),

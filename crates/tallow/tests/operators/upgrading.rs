@@ -454,6 +454,15 @@ fn remittances_that_waited_in_version_5_are_paid_out_and_its_failed_payments_sta
         let key = payment["order"]["key"].as_str().unwrap();
         world.output("hugo", &format!("tallow payment {key}"), 3);
     }
+    for (key, cause) in [
+        ("no-account", "no_such_account"),
+        ("under-minimum", "under_minimum"),
+        ("called-off", "cancelled"),
+        // Its connector answered in the node's own words for a try that has been paid.
+        ("refused-outside", "other"),
+    ] {
+        assert_eq!(get(&world, "hugo", &format!("/accounts/main/payments/{key}"))["failure"]["cause"], cause);
+    }
     world.output("hugo", "tallow pay --file bonus.csv --key bonus", 5);
 
     let id = |key: &str| old[&format!("/accounts/main/payments/{key}")]["id"].as_str().unwrap();

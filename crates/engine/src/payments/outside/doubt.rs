@@ -158,7 +158,7 @@ impl Payment {
 }
 
 fn doubt_for(cause: &str) -> Failure {
-    Failure { code: Code::R00_TRANSFER_TIMED_OUT.to_string(), message: cause.into() }
+    Failure::new(Code::R00_TRANSFER_TIMED_OUT, cause)
 }
 
 /// What the receiver's reply says of the packet in doubt.

@@ -44,7 +44,12 @@ impl Payments {
         let Payee::Outside(_) = order.to else { return Ok(None) };
         let details =
             details.ok_or_else(|| Refusal::Invalid("an outside receiver needs a shared secret".into()))?;
-        let unreachable = || Refusal::Unreachable(format!("no route covers {}", details.destination));
+        let unreachable = || {
+            Refusal::Unreachable(
+                crate::FailureCause::NoRoute,
+                format!("no route covers {}", details.destination),
+            )
+        };
         let exit = host.switch.exit_for(&host.parts, order.account, &details.destination);
         // The lost books may have had a route. It is sought again if the operator sends the payment.
         let for_now = self.restore.may_pay_twice().then_some((host.parts.id, order.from));
@@ -201,7 +206,7 @@ impl Sending {
             details.and_then(|(code, scale)| Some((code.parse::<Name>().ok()?, scale)))
         else {
             let cause = "the receiver did not say what asset it counts in";
-            return self.fail(now, None, Code::F07_CANNOT_RECEIVE, cause);
+            return self.fail(now, None, &Rejection::new(Code::F07_CANNOT_RECEIVE, cause));
         };
         self.progress.payment.outside_asset = Some(asset);
         if !self.progress.is_quoted() && matches!(self.progress.payment.order.minimum, Minimum::Slippage(_)) {
@@ -333,7 +338,11 @@ impl Sending {
             }
             _ => return false,
         };
+        let is_news = !self.is_closing(now);
         self.stop(now, Code::F07_CANNOT_RECEIVE, cause);
+        if is_news && let Some(failure) = &mut self.progress.payment.failure {
+            failure.given_by = crate::Giver::Outside;
+        }
         true
     }
 
@@ -346,7 +355,7 @@ impl Sending {
             {
                 self.steer_outside(now, attempt, plan, rejection);
             }
-            code => self.fail(now, plan, code, &rejection.reject.message),
+            _ => self.fail(now, plan, rejection),
         }
     }
 
@@ -380,13 +389,13 @@ impl Sending {
         if self.is_part_paid() && self.final_rejects >= PROMPT_RETRIES {
             self.set_back(now, plan.map(|plan| plan.path.clone()), &Rejection::new(code, cause));
         } else {
-            self.fail(now, plan, code, cause);
+            self.fail(now, plan, &Rejection::new(code, cause));
         }
     }
 
     /// Any hop may be lying, so even a final Reject gets a few more tries, on routes that share as few lanes as they can.
-    fn fail(&mut self, now: Time, plan: Option<&Plan>, code: Code, cause: &str) {
-        self.set_back(now, plan.map(|plan| plan.path.clone()), &Rejection::new(code, cause));
+    fn fail(&mut self, now: Time, plan: Option<&Plan>, rejection: &Rejection) {
+        self.set_back(now, plan.map(|plan| plan.path.clone()), rejection);
         self.final_rejects += 1;
         if self.final_rejects > 2 * PROMPT_RETRIES {
             self.give_up(now);

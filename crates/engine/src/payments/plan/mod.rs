@@ -25,6 +25,7 @@ use crate::routes::{Demand, Fit, NoRoute, Outcome, Path, Reach, Refusal, Routes,
 use crate::settings::{Limits, Settings};
 use crate::store::Party;
 use crate::switch::{Parts, Switch, largest_bundle, lesson};
+use crate::types::cause::FailureCause;
 
 /// After a conversion, parts are sized this much under a hop's limit, because the price may move.
 const HEADROOM: Ppm = Ppm(20_000);
@@ -266,7 +267,9 @@ impl Host<'_> {
         } else if self.switch.is_final(cx, &self.parts, why) {
             Stuck::ForGood(Rejection::new(Code::F02_UNREACHABLE, why.to_string()))
         } else if self.parts.settings.relays.allows_all() {
-            Stuck::ForNow(Rejection::new(Code::T01_PEER_UNREACHABLE, why.to_string()))
+            let cause =
+                if why == NoRoute::Unknown { FailureCause::UnknownNode } else { FailureCause::Unreachable };
+            Stuck::ForNow(Rejection::new(Code::T01_PEER_UNREACHABLE, why.to_string()).because(cause))
         } else {
             // Not T01, which would blame the receiver.
             Stuck::ForNow(Rejection::new(
@@ -330,7 +333,10 @@ impl Surveyor<'_, '_> {
                 Err(Unfit::Other(stuck)) => return Err(stuck),
                 Err(Unfit::NoRoom) => {
                     let message = "the makers have too little room under their limits for the whole payment";
-                    return Err(Stuck::ForNow(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, message)));
+                    return Err(Stuck::ForNow(
+                        Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, message)
+                            .because(FailureCause::MakerFull),
+                    ));
                 }
                 Err(Unfit::Unpriced(maker)) => {
                     if self.may_fetch {
@@ -369,7 +375,9 @@ impl Surveyor<'_, '_> {
         }
         if shipment.slippage.is_some_and(|slippage| plan.delivered < slippage.take_from(plan.credible)) {
             let message = "the route's price is more than the slippage under other makers': state a minimum";
-            return Err(Stuck::ForNow(Rejection::new(Code::T99_APPLICATION_ERROR, message)));
+            return Err(Stuck::ForNow(
+                Rejection::new(Code::T99_APPLICATION_ERROR, message).because(FailureCause::NeedsMinimum),
+            ));
         }
         if shipment
             .minimum
@@ -760,10 +768,15 @@ impl Plan {
 }
 
 /// No route that is open will do, but one that is down or not yet known might.
-fn for_now(Rejection { reject, .. }: &Rejection) -> Stuck {
+fn for_now(Rejection { reject, cause, .. }: &Rejection) -> Stuck {
     let is_price = reject.code == Code::F04_INSUFFICIENT_DESTINATION_AMOUNT;
     let code = if is_price { Code::T99_APPLICATION_ERROR } else { Code::T04_INSUFFICIENT_LIQUIDITY };
-    Stuck::ForNow(Rejection::new(code, format!("while other routes are down or unknown, {}", reject.message)))
+    let waiting = Rejection::new(code, format!("while other routes are down or unknown, {}", reject.message));
+    Stuck::ForNow(if is_price || *cause == FailureCause::MakerFull {
+        waiting.because(*cause)
+    } else {
+        waiting
+    })
 }
 
 fn too_large() -> Stuck {

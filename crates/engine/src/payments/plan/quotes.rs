@@ -262,6 +262,7 @@ impl Payments {
         let refusal = match planned {
             _ if enquiry.firm.is_some() && host.knows_remittances(to.node) == Some(false) => {
                 Refusal::Unreachable(
+                    crate::FailureCause::NotAccepted,
                     "the receiver runs an earlier release, which takes no firm quotes".into(),
                 )
             }
@@ -299,11 +300,11 @@ impl Payments {
                 Refusal::Busy("there is no firm quote now: no route to the receiver can be used just now")
             }
             Err(stuck) => {
-                let reject = Rejection::from(stuck).reject;
-                let why = Failure { code: reject.code.to_string(), message: reject.message };
+                let Rejection { reject, cause, .. } = stuck.into();
+                let why = Failure { cause, ..Failure::new(reject.code, &reject.message) };
                 self.note_turned_away(cx.now.wall, (from, &to), amount, &why);
                 let opening = if enquiry.firm.is_some() { "there is no firm quote now: " } else { "" };
-                Refusal::Unreachable(format!("{opening}{}", why.message))
+                Refusal::Unreachable(cause, format!("{opening}{}", why.message))
             }
         };
         host.parts.gate.pass(Output::Reply(ticket, Err(refusal)));

@@ -60,7 +60,12 @@ impl Host<'_> {
     ) -> Result<(), Rejection> {
         let cause = "the account has too many payments that wait for review";
         let has_room = !needs_room || self.parts.accounts.reviews.has_room(to.account, to.method);
-        if has_room { Ok(()) } else { Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, cause)) }
+        if has_room {
+            Ok(())
+        } else {
+            Err(Rejection::new(Code::T04_INSUFFICIENT_LIQUIDITY, cause)
+                .because(crate::FailureCause::ReceiverFull))
+        }
     }
 
     /// The switch is about to add `credit` to the account's counters. Earlier pieces that were kept apart join it.

@@ -61,9 +61,10 @@ impl Payments {
             }
             let preimage = open_probe(&envelope, bundle).ok_or_else(unexpected)?;
             host.parts.charge_errand(cx.now.time, passage.upstream)?;
-            host.parts
-                .account(to.account)
-                .map_err(|_| Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account"))?;
+            host.parts.account(to.account).map_err(|_| {
+                Rejection::new(Code::F07_CANNOT_RECEIVE, "there is no such account")
+                    .because(crate::FailureCause::NoSuchAccount)
+            })?;
             return Ok(Reception::Taken {
                 preimages: vec![preimage],
                 data: Vec::new(),

@@ -19,8 +19,8 @@ use crate::types::order::{Mode, Order};
 use crate::types::refusal::{Refusal, check_key, check_new_key};
 
 const MAX_LIFETIME_S: u32 = 86_400;
-pub(in crate::payments) const FIRM_QUOTE_GONE: &str =
-    "the firm quote has expired, or has been paid or withdrawn: ask for a new one";
+pub(in crate::payments) const FIRM_QUOTE_GONE: Refusal =
+    Refusal::QuoteGone("the firm quote has expired, or has been paid or withdrawn: ask for a new one");
 
 impl Entry for Box<FirmQuote> {
     fn record(key: EntryKey, entry: Option<Self>) -> Record<'static> {
@@ -159,7 +159,7 @@ impl Payments {
         }
         if host.cover_for(account, from, amount - fee).is_none() {
             let cause = "the operator's budget for firm quotes has too little room for this account now";
-            return Err(Refusal::Unreachable(cause.into()));
+            return Err(Refusal::Unreachable(crate::FailureCause::NoCover, cause.into()));
         }
         let (seal, at) = (key_of(account, &key), cx.now.wall);
         let expires_at = at + Duration::from_secs(expires_in_s.into());
@@ -200,7 +200,7 @@ impl Payments {
             .get(&key)
             .filter(|it| Some(&it.id) == order.quote.as_deref() && now < it.expires_at)
         {
-            None => FIRM_QUOTE_GONE,
+            None => return Err(FIRM_QUOTE_GONE),
             Some(quote) if !is_for(quote) => "the quote was not given for this account, receiver and amount",
             Some(_) if quotes.is_lent(&key) => "another payment is paying this firm quote",
             Some(quote) => return Ok(Some(quote)),

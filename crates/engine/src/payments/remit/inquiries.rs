@@ -297,7 +297,10 @@ impl Check {
     /// A quote is refused if its receiver has no such account. Without a payee there is no more to say.
     pub fn for_quote(self, has_payee: bool) -> Result<Option<Self>, Refusal> {
         if self.no_account {
-            return Err(Refusal::Unreachable("the receiver has no such account".into()));
+            return Err(Refusal::Unreachable(
+                crate::FailureCause::NoSuchAccount,
+                "the receiver has no such account".into(),
+            ));
         }
         Ok(has_payee.then_some(self))
     }

@@ -12,7 +12,7 @@ use crate::payments::host::Host;
 use crate::payments::plan::Stuck;
 use crate::payments::{Payments, Progress};
 use crate::types::address::Address;
-use crate::types::failure::{PAST_COVER, TAKES_NO_PAYEE};
+use crate::types::cause::{PAST_COVER, TAKES_NO_PAYEE};
 use crate::types::history::{Activity, Payment, Receipt, own_account};
 use crate::types::order::{Mode, Order};
 use crate::types::origin::{Origin, Recall};
@@ -50,14 +50,14 @@ impl Progress {
 
     /// A planner's advice is for a payment whose sender chose its limit and may let it stop partway.
     pub(in crate::payments) fn explain(&self, mut stuck: Stuck) -> Stuck {
-        if let Stuck::ForGood(Rejection { reject, .. }) = &mut stuck {
+        if let Stuck::ForGood(Rejection { reject, cause, .. }) = &mut stuck {
             let order = &self.payment.order;
             if reject.code == Code::F08_AMOUNT_TOO_LARGE && order.mode == Mode::Atomic && !self.is_remittance
             {
                 reject.message = "the payment is too large for one bundle, and its receiver's release takes no atomic pieces".into();
             } else if reject.code == Code::F04_INSUFFICIENT_DESTINATION_AMOUNT && order.firm_quote().is_some()
             {
-                reject.message = PAST_COVER.into();
+                (*cause, reject.message) = (PAST_COVER.cause, PAST_COVER.message.into());
             }
         }
         stuck
@@ -79,7 +79,7 @@ impl Host<'_> {
             Some(false) => {
                 // Nor can lost books have sent it, so there is nothing to close.
                 progress.reached = progress.payment.sent;
-                Stuck::ForGood(Rejection::new(Code::F07_CANNOT_RECEIVE, TAKES_NO_PAYEE))
+                Stuck::ForGood(TAKES_NO_PAYEE.into())
             }
             _ => Stuck::ForNow(Rejection::new(
                 Code::T01_PEER_UNREACHABLE,

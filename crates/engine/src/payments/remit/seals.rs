@@ -10,7 +10,8 @@ use crate::types::order::Order;
 use crate::types::origin::Voucher;
 use crate::types::request::Refusal;
 
-pub(in crate::payments) const QUOTE_EXPIRED: &str = "the quote has expired: ask for a new one";
+pub(in crate::payments) const QUOTE_EXPIRED: Refusal =
+    Refusal::QuoteGone("the quote has expired: ask for a new one");
 
 pub(crate) struct Seals([u8; 32]);
 
@@ -49,7 +50,7 @@ impl Seals {
         let cause = if given.is_none_or(|given| sha256(&given.seal) != sha256(&quote.seal)) {
             "the quote was not given for this account, receiver and amount"
         } else if now >= quote.expires_at {
-            QUOTE_EXPIRED
+            return Err(QUOTE_EXPIRED);
         } else {
             return Ok(quote.tariff);
         };

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tallow_ilp::Code;
 use tallow_journal::backup::POLL;
 use tallow_journal::{BackedUp, Context};
 
@@ -10,7 +9,8 @@ use super::sending::Sending;
 use crate::admission::MAX_PAUSE;
 use crate::payments::Payments;
 use crate::restore::RestoreState;
-use crate::types::failure::{AWAITS_HUB, AWAITS_STORE, Failure};
+use crate::types::cause::{AWAITS_HUB, AWAITS_STORE};
+use crate::types::failure::Failure;
 use crate::types::history::OWN_ACCOUNT;
 use crate::types::order::Order;
 use crate::types::request::Refusal;
@@ -79,8 +79,7 @@ impl Sending {
             }
             BackedUp::Soon => Some(POLL),
             BackedUp::StoreIsDown => {
-                *failure =
-                    Some(Failure { code: Code::T00_INTERNAL_ERROR.to_string(), message: cause.into() });
+                *failure = Some(cause.into());
                 Some(MAX_PAUSE)
             }
         }

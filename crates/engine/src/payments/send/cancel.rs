@@ -4,16 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Name, Total};
 use tallow_wire::WallTime;
 
 use crate::business::RemittanceState;
 use crate::containers::timers::DUE_PER_ROUND;
-use crate::frame::Rejection;
 use crate::payments::host::Host;
 use crate::payments::{Payments, TryKey};
+use crate::types::cause::Stock;
 use crate::types::failure::Failure;
 use crate::types::history::{Activity, News, PaymentOutcome, PaymentState};
 use crate::types::request::{Mode, PendingCursor, Refusal, Reply, Ticket};
@@ -93,7 +92,7 @@ impl Payments {
 
     /// They send nothing further, even if the account may pay again before they have ended. A round stops only so many,
     /// and the account's state holds back the rest, so [`Payments::finish_stopping`] must come before that changes.
-    pub(crate) fn stop_all(&mut self, cx: &mut Context<'_>, account: Name, cause: &'static str) {
+    pub(crate) fn stop_all(&mut self, cx: &mut Context<'_>, account: Name, cause: Stock) {
         self.stopping.insert(account, (PendingCursor(account, WallTime(0), EntryKey::default()), cause));
         self.stop_some(cx);
     }
@@ -111,7 +110,7 @@ impl Payments {
     }
 
     /// The frozen and closed accounts that have payments, and why. The last run may not have stopped them all.
-    pub(crate) fn barred_accounts(&self, host: &Host<'_>) -> BTreeMap<Name, &'static str> {
+    pub(crate) fn barred_accounts(&self, host: &Host<'_>) -> BTreeMap<Name, Stock> {
         let accounts = self.sending.values().map(|sending| sending.progress.payment.order.account);
         accounts.filter_map(|account| Some((account, host.parts.obstacle_to_paying(account)?))).collect()
     }
@@ -125,7 +124,7 @@ impl Payments {
         self.stopping.insert(account, (place, cause));
         let sending = self.sending.get_mut(&place.2).expect("it is listed");
         if !sending.is_closing(cx.now.time) && !sending.progress.is_made_again() {
-            sending.set_back(cx.now.time, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
+            sending.set_back(cx.now.time, None, &cause.into());
             sending.progress.is_stopped = true;
             sending.record(cx);
         }

@@ -19,7 +19,6 @@ use crate::payments::host::Host;
 use crate::payments::notes::{Asker, Note};
 use crate::payments::plan::Stuck;
 use crate::routes::Path;
-use crate::types::failure::down_hub_in;
 
 /// A shorter outage is waited out.
 const LONG_OUTAGE: Duration = Duration::from_secs(3);
@@ -68,8 +67,8 @@ pub(in crate::payments) struct OutageRefusals {
 
 impl OutageRefusals {
     pub fn note(&mut self, now: Time, (from, _, to): CorridorId, rejection: &Rejection) {
-        let named = down_hub_in(&rejection.reject.message);
-        self.is_named = [from, to].map(|method| named.is_some_and(|hub| hub == method.hub()));
+        let named = rejection.down_hub.as_deref();
+        self.is_named = [from, to].map(|method| named.is_some_and(|hub| *hub == method.hub()));
         if self.is_named != [false; 2] {
             self.since = if self.tries == 0 { now } else { self.since };
             self.tries = self.tries.saturating_add(1);
@@ -89,7 +88,7 @@ impl OutageRefusals {
 
 impl Stuck {
     pub fn is_dry(&self) -> bool {
-        matches!(self, Self::ForNow(it) | Self::AtFirstLane(.., it) if down_hub_in(&it.reject.message).is_some())
+        matches!(self, Self::ForNow(it) | Self::AtFirstLane(.., it) if it.down_hub.is_some())
     }
 }
 

@@ -279,9 +279,8 @@ impl Payments {
         let mut sending = self.sending.remove(&entry).expect("just found");
         self.doubt_if_undecided(&mut sending);
         if !sending.is_closing(cx.now.time) {
-            sending.progress.payment.failure.get_or_insert_with(|| Failure {
-                code: Code::F00_BAD_REQUEST.to_string(),
-                message: "the operator abandoned the payment".into(),
+            sending.progress.payment.failure.get_or_insert_with(|| {
+                Failure::new(Code::F00_BAD_REQUEST, "the operator abandoned the payment")
             });
         }
         sending.reserve_only_doubt(host);
@@ -463,9 +462,8 @@ impl Payments {
                 if was_doubted {
                     payment.outlive_doubt();
                 }
-                payment.failure.get_or_insert_with(|| Failure {
-                    code: Code::R00_TRANSFER_TIMED_OUT.to_string(),
-                    message: "the payment's time ran out".into(),
+                payment.failure.get_or_insert_with(|| {
+                    Failure::new(Code::R00_TRANSFER_TIMED_OUT, "the payment's time ran out")
                 });
             }
             payment.failure.iter().for_each(|failure| self.failures.add(failure.code.clone()));

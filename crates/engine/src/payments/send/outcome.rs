@@ -19,7 +19,7 @@ use crate::payments::plan::{Flight, Plan};
 use crate::routes::{self, Path, Refusal, Trip};
 use crate::store::Repeat;
 use crate::switch::{Outcome, lesson};
-use crate::types::failure::{Failure, NOT_ARRIVED};
+use crate::types::cause::FailureCause;
 use crate::types::order::Order;
 
 /// A lane that is only waiting for a top-up has room again sooner.
@@ -113,7 +113,7 @@ impl Payments {
         // A hop says so only on a new connection, so its route is back. A liar gains one more try.
         let is_back = reply.is_none()
             && setbacks == 0
-            && outcome.rejection().is_some_and(|it| it.reject.message == NOT_ARRIVED);
+            && outcome.rejection().is_some_and(|it| it.cause == FailureCause::NotDelivered);
         let taught = match (&outcome, reply.map(|(tally, _)| tally.verdict)) {
             (Outcome::Rejected(rejection), None) => {
                 sending.refused(now, &attempt, path(), rejection);
@@ -138,8 +138,12 @@ impl Payments {
             }
             // The route is sound, and the receiver may take other payments.
             (Outcome::Rejected(rejection), Some(verdict @ (Verdict::Full | Verdict::Dust))) => {
-                sending.log_attempt(now, plan.as_ref().map(|plan| &plan.path), Some(rejection));
-                sending.set_back_unlogged(now, None, rejection);
+                let cause =
+                    if verdict == Verdict::Full { FailureCause::ReceiverFull } else { rejection.cause };
+                let (route, rejection) =
+                    (plan.as_ref().map(|plan| &plan.path), &rejection.clone().because(cause));
+                sending.log_attempt(now, route, Some(rejection));
+                sending.set_back_unlogged(now, route, rejection);
                 if !sending.is_flying() {
                     if verdict == Verdict::Full {
                         sending.halve(attempt.value);
@@ -168,9 +172,7 @@ impl Payments {
             }
         };
         if let Some(Earlier::ReplacedBy(number)) = reply.and_then(|(tally, _)| tally.earlier) {
-            let message = sending.progress.why_replaced(number).into();
-            sending.progress.payment.failure =
-                Some(Failure { code: Code::F00_BAD_REQUEST.to_string(), message });
+            sending.progress.payment.failure = Some(sending.progress.why_replaced(number).into());
         }
         // The closings of a backlog drain at the rate at which they are answered, as its deliveries would.
         if sending.is_closed() && !moved {
@@ -284,8 +286,12 @@ impl Sending {
     fn refused(&mut self, now: Time, attempt: &Attempt, path: Option<Path>, rejection: &Rejection) {
         // A full lane soon has room again, and a far detour is mostly thinner still. So at first only its toll steers.
         let is_full = matches!(lesson(rejection), routes::Outcome::Refused { kind: Refusal::Full, .. });
+        let is_avoided = !is_full || self.setbacks > PROMPT_RETRIES;
         self.log_attempt(now, path.as_ref(), Some(rejection));
-        self.set_back_unlogged(now, path.filter(|_| !is_full || self.setbacks > PROMPT_RETRIES), rejection);
+        self.set_back_unlogged(now, path.as_ref(), rejection);
+        if let Some(path) = path.filter(|_| is_avoided) {
+            self.keep_off(path);
+        }
         if attempt.value == Amount::ZERO {
             return;
         }
@@ -305,15 +311,17 @@ impl Sending {
 
     /// The receiver itself has answered, and took nothing.
     fn turned_away(&mut self, now: Time, path: Option<&Path>, verdict: Option<Verdict>) {
-        let cause = match verdict {
+        let (cause, message) = match verdict {
             Some(Verdict::Outdated(date)) => return self.redate(now, date),
-            Some(Verdict::NoAccount) => "the receiver has no such account",
-            Some(Verdict::Unpayable(why)) => why.cause(),
+            Some(Verdict::NoAccount) => (FailureCause::NoSuchAccount, "the receiver has no such account"),
+            Some(Verdict::Unpayable(why)) => (FailureCause::InvoiceNotPayable, why.cause()),
             // That the receiver has closed the payment is no news to a sender that asked it to.
             _ if self.is_closing(now) => return self.setbacks += 1,
-            _ => "the payment was closed before all of it arrived",
+            _ => (FailureCause::NotAccepted, "the payment was closed before all of it arrived"),
         };
-        let rejection = Rejection::new(Code::F07_CANNOT_RECEIVE, cause).on_behalf_of(self.progress.exit().0);
+        let rejection = Rejection::new(Code::F07_CANNOT_RECEIVE, message)
+            .because(cause)
+            .on_behalf_of(self.progress.exit().0);
         self.log_attempt(now, path, Some(&rejection));
         self.set_back_unlogged(now, None, &rejection);
         self.give_up(now);

@@ -3,7 +3,6 @@
 //! An honest receiver takes only one of the two. A dishonest one can fulfil both. The node chose to send the copy, so it
 //! bears that, up to its operator's limit. Such a receiver gets no copy again.
 
-use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::Total;
 use tallow_wire::Time;
@@ -15,7 +14,7 @@ use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::payments::plan::{Flight, Plan, Shipment, Stuck};
 use crate::routes::{Path, Trip, Want};
-use crate::types::failure::OVERTAKEN;
+use crate::types::cause::OVERTAKEN;
 use crate::types::history::{Activity, News};
 
 impl Sending {
@@ -112,7 +111,7 @@ impl Payments {
             return;
         }
         let mut sending = self.sending.remove(&key).expect("it was just found");
-        let late = Rejection::new(Code::R00_TRANSFER_TIMED_OUT, OVERTAKEN);
+        let late = Rejection::from(OVERTAKEN);
         let setbacks = sending.setbacks;
         for attempt in std::mem::take(&mut sending.progress.attempts) {
             let Some(Flight { id, plan: Some(plan), since, .. }) = sending.land(attempt.number) else {

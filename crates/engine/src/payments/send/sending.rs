@@ -235,7 +235,7 @@ impl Sending {
         if payment.failure.is_none()
             || (payment.attempts == 0 && !*is_stopped && code == Code::T01_PEER_UNREACHABLE)
         {
-            payment.failure = Some(Failure { code: code.to_string(), message: message.into() });
+            payment.failure = Some(Failure::new(code, message));
         }
     }
 
@@ -255,24 +255,23 @@ impl Sending {
 
     pub fn set_back(&mut self, now: Time, path: Option<Path>, rejection: &Rejection) {
         self.log_attempt(now, path.as_ref(), Some(rejection));
-        self.set_back_unlogged(now, path, rejection);
-    }
-
-    pub fn set_back_unlogged(&mut self, now: Time, path: Option<Path>, rejection: &Rejection) {
-        self.setbacks += 1;
-        self.outage_refusals.note(now, self.progress.corridor(), rejection);
+        self.set_back_unlogged(now, path.as_ref(), rejection);
         if let Some(path) = path {
             self.keep_off(path);
         }
+    }
+
+    /// The path says only who refused.
+    pub fn set_back_unlogged(&mut self, now: Time, path: Option<&Path>, rejection: &Rejection) {
+        self.setbacks += 1;
+        self.outage_refusals.note(now, self.progress.corridor(), rejection);
         // Trouble in closing is not why the payment fell short.
         if !self.is_closing(now) || self.progress.payment.failure.is_none() {
-            let message = message_of(rejection).into();
-            self.progress.payment.failure =
-                Some(Failure { code: rejection.reject.code.to_string(), message });
+            self.progress.payment.failure = Some(self.failure_of(path, rejection));
         }
     }
 
-    fn keep_off(&mut self, path: Path) {
+    pub(super) fn keep_off(&mut self, path: Path) {
         self.avoid.drain(..(self.avoid.len() + 1).saturating_sub(MAX_AVOIDED));
         self.avoid.push(path);
     }

@@ -11,8 +11,8 @@ use tallow_wire::{ExchangeKey, NodeId};
 use crate::payments::envelope::{Earlier, Tally, Try};
 use crate::payments::{Payments, Progress, TryKey};
 use crate::store::{Memo, Repeat, entry_key};
-use crate::types::failure::{
-    INHERITED, PAID_ELSEWHERE, REJECTED, SUPERSEDED, TAKEN_BACK, UNFOUND, UNFOUND_AGAIN,
+use crate::types::cause::{
+    INHERITED, PAID_ELSEWHERE, REJECTED, SUPERSEDED, Stock, TAKEN_BACK, UNFOUND, UNFOUND_AGAIN,
 };
 use crate::types::history::{Activity, Payment, PaymentState, own_account};
 use crate::types::likeness::{Mark, marks_agree};
@@ -170,14 +170,14 @@ impl Progress {
         Tally { taken: Total::ZERO, delivered: Total::ZERO, packets: 0, voucher: None, earlier, ..tally }
     }
 
-    pub(super) fn why_replaced(&self, by: u32) -> &'static str {
+    pub(super) fn why_replaced(&self, by: u32) -> Stock {
         if by > self.place_in_series().1 { SUPERSEDED } else { PAID_ELSEWHERE }
     }
 }
 
 impl Payment {
-    fn has_failed_as(&self, cause: &str) -> bool {
-        self.state == PaymentState::Failed && self.failure.as_ref().is_some_and(|it| it.message == cause)
+    fn has_failed_as(&self, Stock { cause, .. }: Stock) -> bool {
+        self.state == PaymentState::Failed && self.failure.as_ref().is_some_and(|it| it.cause == cause)
     }
 
     /// Whether a cancel has only ended its wait for approval, so that its row may be asked for anew.
@@ -197,7 +197,7 @@ impl Payment {
 
     /// Whether it only asked. A lost try with its key may have gone to another address.
     pub fn found_nothing(&self) -> bool {
-        [UNFOUND, UNFOUND_AGAIN, SUPERSEDED, REJECTED].iter().any(|cause| self.has_failed_as(cause))
+        [UNFOUND, UNFOUND_AGAIN, SUPERSEDED, REJECTED].into_iter().any(|cause| self.has_failed_as(cause))
     }
 
     /// Whether it only asks, and has had no answer yet.
@@ -206,12 +206,12 @@ impl Payment {
             && self
                 .failure
                 .as_ref()
-                .is_some_and(|it| [UNFOUND, UNFOUND_AGAIN, REJECTED].contains(&&*it.message))
+                .is_some_and(|it| [UNFOUND.cause, UNFOUND_AGAIN.cause, REJECTED.cause].contains(&it.cause))
     }
 
     /// Whether a restore has ended it before its owner could repeat a cancellation.
     pub(super) fn was_cut_short(&self) -> bool {
-        [UNFOUND, UNFOUND_AGAIN, INHERITED].iter().any(|cause| self.has_failed_as(cause))
+        [UNFOUND, UNFOUND_AGAIN, INHERITED].into_iter().any(|cause| self.has_failed_as(cause))
     }
 
     /// Whether a repeat that has asked about so many tries before this one goes on to the next.

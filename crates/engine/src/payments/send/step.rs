@@ -230,7 +230,7 @@ impl Sending {
             && let Some(cause) = self.obstacle(host)
         {
             let was_closing = self.is_closing(now);
-            self.set_back(now, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
+            self.set_back(now, None, &cause.into());
             self.give_up(now);
             // Its turn to be stopped has not come, and will pass it over.
             if !was_closing {

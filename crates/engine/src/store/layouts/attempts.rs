@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::types::address::Address;
+use crate::types::cause::FailureCause;
 use crate::types::failure::{LoggedAttempt, RouteHop};
 
 /// The bits of a hop's first byte. Its node follows unless the first is set, and its method unless either other is.
@@ -32,7 +33,7 @@ impl After {
 impl Log<'_> {
     pub fn write(&self, log: &[LoggedAttempt], out: &mut Vec<u8>) {
         log.len().write(out);
-        for LoggedAttempt { at, last_at, count, took_ms, route, refused_by, code, message } in log {
+        for LoggedAttempt { at, last_at, count, took_ms, route, refused_by, code, cause, message } in log {
             (at.0.wrapping_sub(self.began), last_at.0.wrapping_sub(self.began)).write(out);
             (*count, route.len()).write(out);
             route.iter().for_each(|hop| self.write_hop(hop, out));
@@ -40,6 +41,10 @@ impl Log<'_> {
             code.write(out);
             message.write(out);
             took_ms.write(out);
+            // Most attempts succeed, and spend no byte on it.
+            if code.is_some() {
+                cause.unwrap_or(FailureCause::Other).write(out);
+            }
         }
     }
 
@@ -67,7 +72,7 @@ impl Log<'_> {
     /// Before version 4, times and hops were written in full.
     fn read_attempt(&self, from: &mut Reader<'_>) -> Result<LoggedAttempt, Malformed> {
         let base = if from.version >= 4 { self.began } else { 0 };
-        Ok(LoggedAttempt {
+        let mut attempt = LoggedAttempt {
             at: WallTime(base.wrapping_add(u64::read(from)?)),
             last_at: WallTime(base.wrapping_add(u64::read(from)?)),
             count: Stored::read(from)?,
@@ -76,7 +81,12 @@ impl Log<'_> {
             code: Stored::read(from)?,
             message: Stored::read(from)?,
             took_ms: layout!(@read from (4, None)),
-        })
+            cause: None,
+        };
+        if let Some(code) = &attempt.code {
+            attempt.cause = Some(layout!(@read from (6, attempt.earlier_cause(code))));
+        }
+        Ok(attempt)
     }
 
     fn read_hop(&self, from: &mut Reader<'_>) -> Result<RouteHop, Malformed> {

@@ -8,6 +8,8 @@ use crate::frame::PacketId;
 use crate::store::Repeat;
 use crate::store::{Attempt, Closing, ClosingKey, Cover, Outside, Stage, Stripe};
 use crate::types::address::Address;
+use crate::types::cause::{FailureCause, Giver};
+use crate::types::earlier_words::cause_in;
 use crate::types::failure::LoggedAttempt;
 use crate::types::history::Derived;
 use crate::types::history::{Failure, News, Payment, PaymentState, Returned};
@@ -97,6 +99,7 @@ layout!(
         unconfirmed: Option<Box<(Total, Total)>>,
         outcome: Derived,
     }
+    before 6 => Payment::with_failure_attributed
 );
 
 impl Stored<'_> for Derived {
@@ -113,8 +116,56 @@ layout!(
     struct Failure {
         code: String,
         message: String,
+        #[since(6, cause_in(code.as_bytes(), &message))]
+        cause: FailureCause,
+        #[since(6, Giver::Unknown)]
+        given_by: Giver,
+        #[since(6, None)]
+        refused_by: Option<NodeId>,
     }
 );
+layout!(enum Giver { 0 => OwnNode, 1 => Relay, 2 => Receiver, 3 => Outside, 4 => Unknown });
+layout!(enum FailureCause {
+    0 => Cancelled,
+    1 => TakenBack,
+    2 => AccountBarred,
+    3 => StoppedByRestore,
+    4 => Superseded,
+    5 => PaidElsewhere,
+    6 => HadNotArrived,
+    7 => HadNotArrivedAgain,
+    8 => RejectedByApprover,
+    9 => AwaitsOperator,
+    10 => AwaitsStore,
+    11 => AwaitsHub,
+    12 => NotBackedUp,
+    13 => PastCover,
+    14 => NoCover,
+    15 => QuoteExpired,
+    16 => TakesNoPayee,
+    17 => UnknownNode,
+    18 => Overtaken,
+    19 => NoSuchAccount,
+    20 => InvoiceNotPayable,
+    21 => ReceiverFull,
+    22 => MakerFull,
+    23 => NoLivePrice,
+    24 => NeedsMinimum,
+    25 => HubDown,
+    26 => NotDelivered,
+    27 => NoHubAccount,
+    28 => NoRoute,
+    29 => UnderMinimum,
+    30 => NotAccepted,
+    31 => TooLarge,
+    32 => TooSmall,
+    33 => NoRoom,
+    34 => NoPrice,
+    35 => Unreachable,
+    36 => TimedOut,
+    37 => Temporary,
+    38 => Other,
+});
 
 layout!(
     struct Progress {

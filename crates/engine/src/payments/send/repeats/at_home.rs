@@ -25,7 +25,8 @@ use crate::payments::{Payments, Progress, TryKey};
 use crate::restore::RestoreState;
 use crate::store::{Memo, Needs, Repeat, entry_key};
 use crate::switch::Outcome;
-use crate::types::failure::{Failure, INHERITED};
+use crate::types::cause::{INHERITED, Stock};
+use crate::types::failure::Failure;
 use crate::types::history::{OWN_ACCOUNT, Payment, Receipt};
 use crate::types::order::{Minimum, Order};
 use crate::types::request::{Paid, PendingCursor, Refusal, Ruling, Ticket};
@@ -57,14 +58,14 @@ impl Payments {
     ) -> Result<(), Refusal> {
         let is_at_home = order.goes_to(self.secrets.home);
         let Some(quote) = order.quote.as_deref().filter(|_| is_at_home) else { return Ok(()) };
-        let (is_new, cause) = if quote.is_firm {
+        let (is_new, refusal) = if quote.is_firm {
             let row = new_quote_row(cx, order.account, quote);
             (Needs::default().row(cx, row) && Memo::<bool>::new(row).find(cx).is_some(), FIRM_QUOTE_GONE)
         } else {
             let given_at = WallTime(quote.expires_at.0.saturating_sub(QUOTE_LIFETIME.as_millis() as u64));
             (self.restore.is_after_finish(given_at), QUOTE_EXPIRED)
         };
-        if is_new { Err(Refusal::Invalid(cause.into())) } else { Ok(()) }
+        if is_new { Err(refusal) } else { Ok(()) }
     }
 
     /// Its owner has asked for a pending payment again, and may have cancelled it after that.
@@ -140,7 +141,7 @@ impl Payments {
         }
         let Order { account, from, .. } = progress.payment.order;
         host.take_over_charge(cx, (account, from), value.total());
-        Outcome::Rejected(Rejection::new(Code::F00_BAD_REQUEST, INHERITED))
+        Outcome::Rejected(INHERITED.into())
     }
 
     /// The same for a late Fulfill, which has not been charged yet.
@@ -319,7 +320,7 @@ impl Sending {
     }
 
     /// Why its account may send no more of it. A charge is for what has left already.
-    pub(in crate::payments) fn obstacle(&self, host: &Host<'_>) -> Option<&'static str> {
+    pub(in crate::payments) fn obstacle(&self, host: &Host<'_>) -> Option<Stock> {
         let account = self.progress.payment.order.account;
         host.parts.obstacle_to_paying(account).filter(|_| self.progress.repeat != Repeat::Resumed)
     }

@@ -108,7 +108,7 @@ impl Progress {
         let known = delivered.or(exact.filter(|_| is_filled));
         let payment = &mut self.payment;
         payment.delivered = payment.delivered.max(known.unwrap_or_default());
-        payment.failure = Some(Failure { code: Code::F00_BAD_REQUEST.to_string(), message: CHARGED.into() });
+        payment.failure = Some(Failure::new(Code::F00_BAD_REQUEST, CHARGED));
         let is_whole = exact.is_some() || sent == Some(amount);
         Ok(match known {
             Some(_) if is_whole && Some(payment.delivered) >= payment.minimum => PaymentState::Complete,

@@ -4,7 +4,6 @@ mod at_home;
 mod charges;
 mod undecided;
 
-use tallow_ilp::Code;
 use tallow_journal::{Context, EntryKey};
 use tallow_money::{Round, Total};
 use tallow_wire::Time;
@@ -13,13 +12,12 @@ pub(in crate::payments) use self::at_home::LostSwap;
 use super::sending::Sending;
 use crate::admission::MAX_PAUSE;
 use crate::business::{FirmQuote, QuoteId};
-use crate::frame::Rejection;
 use crate::payments::envelope::{Earlier, Tally};
 use crate::payments::host::Host;
 use crate::payments::{Payments, PreparedOrder, Progress};
 use crate::restore::{Destination, LostTwin, NewOrder, Permission};
 use crate::store::{Gathering, Repeat};
-use crate::types::failure::INHERITED;
+use crate::types::cause::{INHERITED, Stock};
 use crate::types::likeness::Sums;
 use crate::types::order::{Minimum, Mode, Order, Purpose};
 
@@ -76,10 +74,10 @@ impl Payments {
             Permission::OnlyAsk(cause) => sending.only_ask(cx, cause),
             Permission::AwaitOperator(cause) if is_outside => {
                 self.await_decision(cx, sending);
-                cause.inspect(|cause| sending.only_ask(cx, cause));
+                cause.inspect(|cause| sending.only_ask(cx, *cause));
             }
             Permission::AwaitOperator(cause) => {
-                cause.inspect(|cause| sending.only_ask(cx, cause));
+                cause.inspect(|cause| sending.only_ask(cx, *cause));
                 self.undecided.insert(sending.leave_to_operator(cx));
             }
         }
@@ -229,8 +227,8 @@ impl Sending {
         self.progress.payment.failure = None;
     }
 
-    fn only_ask(&mut self, cx: &Context<'_>, cause: &str) {
-        self.set_back_unlogged(cx.now.time, None, &Rejection::new(Code::F00_BAD_REQUEST, cause));
+    fn only_ask(&mut self, cx: &Context<'_>, cause: Stock) {
+        self.set_back_unlogged(cx.now.time, None, &cause.into());
         self.give_up(cx.now.time);
     }
 }
