@@ -41,7 +41,11 @@ def case(net: Network) -> tuple[bool, str, str]:
         failure: Any = pay(a, {"key": f"k{number}", "amount": "10", "timeout_s": 3} | to, 30)["failure"]
         if (failure["message"], failure.get("cause"), failure.get("given_by")) != (said[1], BY_CODE[code], "outside"):
             wrong.append(failure)
-    return not wrong, "each cause to follow from the code, and to be given from outside", f"{len(wrong)} others {wrong[:2]}"
+    return (
+        not wrong,
+        "each cause to follow from the code, and to be given from outside",
+        f"{len(wrong)} others {wrong[:2]}",
+    )
 
 
 run(case)

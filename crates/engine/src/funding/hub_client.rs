@@ -68,6 +68,8 @@ pub struct HubClient {
     pub accounts: BTreeMap<Name, HubAccount>,
     /// What the hub keeps, once it has said.
     pub decimals: Option<BTreeMap<Name, u8>>,
+    /// What it last said, perhaps to an earlier run.
+    pub last_decimals: BTreeMap<Name, u8>,
     pub halted: Option<String>,
     pub own_money: Vec<OwnLine>,
     pub connection: Option<HubConnection>,
@@ -124,6 +126,7 @@ impl HubClient {
             progress: HubProgress::default(),
             accounts: BTreeMap::new(),
             decimals: None,
+            last_decimals: BTreeMap::new(),
             halted: None,
             own_money: Vec::new(),
             connection: None,
@@ -505,6 +508,10 @@ impl HubClient {
         if let Trust::Unchecked(reported) = &mut self.trust {
             let reported = std::mem::take(reported);
             self.check(cx, own, &subscription, reported, parts);
+        }
+        if let Some(key) = self.key.filter(|_| self.last_decimals != subscription.decimals) {
+            self.last_decimals.clone_from(&subscription.decimals);
+            super::decimals_at(key).write(cx, &self.last_decimals);
         }
         self.decimals = Some(subscription.decimals);
     }

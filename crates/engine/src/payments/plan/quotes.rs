@@ -172,7 +172,7 @@ impl Payments {
     /// The enquiry has a confirmed price. It may yet have to ask what its receiver's hub can pay out.
     fn make_firm(&mut self, cx: &mut Context<'_>, host: &mut Host<'_>, plan: &Plan, mut enquiry: Enquiry) {
         let Enquiry { ticket, from, to, tariff, amount, .. } = enquiry;
-        let (own, check) = (host.funding.decimals_of(to.method).ok().flatten(), enquiry.check.clone());
+        let (own, check) = (host.funding.known_decimals(to.method), enquiry.check.clone());
         let quote =
             if let Some(decimals) = own.or(self.remittances.decimals.get(&(to.node, to.method)).copied()) {
                 self.issue(cx, host, (*enquiry.firm.expect("it is firm"), tariff), (plan, amount), decimals)

@@ -154,7 +154,7 @@ impl Progress {
         if cover.is_none() && !is_paid {
             return None;
         }
-        if is_paid && let Ok(Some(decimals)) = host.funding.decimals_of(self.payment.order.from) {
+        if is_paid && let Some(decimals) = host.funding.known_decimals(self.payment.order.from) {
             // The fee of a quote that a restore had lost is worked out anew, and the quote's was in whole units.
             let Payment { fee, order, .. } = &mut self.payment;
             *fee = Some(fee.round_to(decimals, Round::Up)).filter(|it| *it < order.amount).unwrap_or(*fee);

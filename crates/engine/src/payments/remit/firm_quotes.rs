@@ -126,8 +126,13 @@ impl Payments {
             return Ok(first);
         }
         let FirmOrder { account, key, from, to, fixed, expires_in_s, unfunded } = order;
-        let (own, theirs) =
-            (host.funding.decimals_of(from)?.ok_or(Refusal::AWAITS_HUB)?, their_decimals.min(SCALE));
+        let (own, theirs) = (
+            host.funding
+                .decimals_of(from)?
+                .or(host.funding.known_decimals(from))
+                .ok_or(Refusal::AWAITS_HUB)?,
+            their_decimals.min(SCALE),
+        );
         let terms = host.parts.accounts.budgets.get(from).expect("it was just checked").terms;
         let too_much = || Refusal::Invalid("the amount is more than an account can hold".into());
         let offered = plan.scaled(plan.delivered.min(plan.credible), sent).ok_or_else(too_much)?;
