@@ -242,7 +242,8 @@ fn the_admin_cannot_make_itself_a_second_person() {
     }
     firm.0.ask(0, Request::ResetPolicy).unwrap();
     firm.ask("admin", credit()).unwrap();
-    assert!(matches!(firm.ask("pat", credit()), Err(Refusal::Forbidden(_))), "roles hold with no policy too");
+    let repeat = firm.ask("pat", credit());
+    assert!(matches!(repeat, Err(Refusal::ForbiddenRepeat(_))), "roles hold with no policy too");
 }
 
 #[test]

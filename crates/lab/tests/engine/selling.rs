@@ -259,7 +259,7 @@ fn a_payment_that_names_a_quote_pays_its_fee_until_it_expires() {
     assert!(is_refused(&mut rig, small, "above the fee"));
     rig.run(SECOND * 300);
     let late = quoted(&mut rig);
-    assert!(is_refused(&mut rig, late, "expired"));
+    assert!(matches!(rig.ask(0, Request::Pay { order: late, wait: SECOND }), Err(Refusal::QuoteGone(_))));
     assert_eq!(pay(&mut rig, 0, first), payment);
 }
 
