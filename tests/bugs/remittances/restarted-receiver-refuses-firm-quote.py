@@ -21,6 +21,9 @@ def case(net: Network) -> tuple[bool, str, str]:
         statuses.append(call(it.sender, "POST", "/v1/accounts/amina/quotes", order, it.token)[0])
         return statuses[-1] != 429
 
+    # The sender forgets what the receiver has told it so far.
+    it.sender.restart()
+    need("a price", lambda: it.sender.quote(it.way.maker.address.replace(".USD.", ".KES."), "1"))
     if not CONTROL:
         it.receiver.stop()
         need("the maker to miss it", lambda: not it.way.maker.peers()["receiver"]["up"])

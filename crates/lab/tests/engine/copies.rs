@@ -31,7 +31,12 @@ fn whole(rig: &mut Rig) -> Order {
 fn pay_past_mute_relay(rig: &mut Rig, order: Order) -> bool {
     let passed = |rig: &Rig| rig.tally(3, 1).answered + rig.tally(3, 1).unanswered;
     let (before, ticket) = (passed(rig), rig.begin(0, order));
-    rig.run_until(|rig| passed(rig) > before);
+    // A receiver that lies waits for no disk, so its answer can pass the relay within a millisecond.
+    let has_passed = (0..100_000).any(|_| {
+        rig.run(SECOND / 100_000);
+        passed(rig) > before
+    });
+    assert!(has_passed);
     mute(rig, 1);
     rig.run(SECOND);
     rig.reply(ticket).is_some() && rig.payment(ticket).state == PaymentState::Complete
