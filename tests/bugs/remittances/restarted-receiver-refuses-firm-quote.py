@@ -1,37 +1,48 @@
 """A firm quote is refused for good while its receiver has restarted, and has yet to hear from its hub.
 
-Here the hub is paused meanwhile, and the quote must be given without it. With --down the quote is also asked for while
-the receiver is away, and the refusal must be one to try again. With --control it stays up.
+That hub is paused meanwhile, and the sender is no member of it. With --down the quote is also asked for while the
+receiver is away, and the refusal must be one to try again. With --control the receiver stays up.
 """
 
 import signal
 import sys
 
 from firm import CONTROL, call, run
-from operators import Network, need, within
-from remitting import Remitting
+from operators import Feed, Network, link, need, within
 
 
 def case(net: Network) -> tuple[bool, str, str]:
-    it = Remitting(net)
+    york, nairobi = net.hub("york", "USD:2"), net.hub("nairobi", "KES:2")
+    sender, maker = net.maker("sender", york, "5000 USD"), net.maker("maker", york, "5000 USD")
+    receiver = net.node("receiver", nairobi, "500000 KES")
+    Feed(maker, '{"KES": "0.008"}')
+    maker.restart()
+    maker.must("join", nairobi.invite)
+    nairobi.must("ledger", "deposit", maker.invite, "500000", "KES")
+    terms = {"unit": "USD", "methods": ["USD@york", "KES@nairobi"], "depth": "100000", "loss_budget": "1000"}
+    terms |= {"position_limits": {"USD": "50000", "KES": "5000000"}}
+    need("a maker", lambda: maker.api("PUT", "/v1/maker", terms)[0] < 300)
+    sender.put("/v1/trusted-makers", {"makers": [maker.get("/v1/status")["id"]]})
+    link(sender, maker, "500 USD@york")
+    link(maker, receiver, "50000 KES@nairobi")
+    need("a budget", lambda: sender.api("PUT", "/v1/budgets/USD@york", {"amount": "1000"})[0] == 200)
+    # A quote would tell the sender the decimals.
+    need("a payment", lambda: sender.pay(receiver.address, "1").complete)
     statuses: list[int] = []
 
     def is_answered() -> bool:
-        order = {"key": "k", "to": it.to, "amount": "20"}
-        statuses.append(call(it.sender, "POST", "/v1/accounts/amina/quotes", order, it.token)[0])
+        order = {"key": "k", "to": receiver.address, "amount": "20"}
+        statuses.append(call(sender, "POST", "/v1/accounts/main/quotes", order)[0])
         return statuses[-1] != 429
 
-    # The sender forgets what the receiver has told it so far.
-    it.sender.restart()
-    need("a price", lambda: it.sender.quote(it.way.maker.address.replace(".USD.", ".KES."), "1"))
     if not CONTROL:
-        it.receiver.stop()
-        need("the maker to miss it", lambda: not it.way.maker.peers()["receiver"]["up"])
+        receiver.stop()
+        need("the maker to miss it", lambda: not maker.peers()["receiver"]["up"])
         if "--down" in sys.argv:
-            for _ in range(20):
-                is_answered()
-        net.hubs[0].process.send_signal(signal.SIGSTOP)
-        it.receiver.start()
+            is_answered()
+        nairobi.process.send_signal(signal.SIGSTOP)
+        receiver.start()
+        need("the maker to have it back", lambda: maker.peers()["receiver"]["up"])
     within(60, is_answered)
     return set(statuses) <= {200, 429} and statuses[-1] == 200, "429 until it is 200", f"{sorted(set(statuses))}"
 
