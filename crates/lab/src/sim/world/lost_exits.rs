@@ -178,12 +178,14 @@ pub async fn decide_all(stage: &Stage, process: Process) -> Result<()> {
         payments.len() >= before.min(after),
         "{before} payments are undecided, but the list is {payments:?}"
     );
+    let mut refusals = Vec::new();
     for payment in &payments {
         let ruling = if stage.once_in(3) { CHARGE } else { Ruling::Send };
-        _ = stage.insist(node, Request::Decide { id: payment.order.decision_id(), ruling }).await?;
+        let answer = stage.insist(node, Request::Decide { id: payment.order.decision_id(), ruling }).await?;
+        refusals.extend(answer.err());
         stage.count("outside payments decided after a restore");
     }
     let left = list().await?.into_iter().find(|it| payments.iter().any(|old| old.order == it.order));
-    ensure!(left.is_none(), "{left:?} is still undecided");
+    ensure!(left.is_none(), "{left:?} is still undecided, after the refusals {refusals:?}");
     Ok(())
 }
