@@ -5,6 +5,8 @@ those of the commit that recorded them. The current ones are in [Performance](..
 
 | Entry | What it records |
 |---|---|
+| [Folders and seams](rooms.md) | The engine's layout, and the cut of `credit/` |
+| [One release only](old-releases.md) | What went with the talk to older releases, and the checks that changed |
 | [Bundles](bundles.md) | Why a link carries bundles and a whole payment is one; why hedging was dropped |
 | [Forwards are not journalled](forwards-are-not-journalled.md) | Finishing packets after a crash by sending them again, and what that costs |
 | [Flights](flights.md) | Journalling each forward and asking by id, which replaced sending again and blame |

@@ -54,8 +54,6 @@ pub struct Books {
     changed: Vec<LaneId>,
     shortfalls: Vec<Shortfall>,
     pub(crate) outages: outages::Outages,
-    /// Captures that have just been planned, of which the payers are to be told.
-    pub(crate) capturing: Vec<(LaneId, Total)>,
     /// Only of lanes that have been funded, which are never forgotten.
     pairs: BTreeMap<Pair, Stakes>,
     /// Those that are in no lane's.

@@ -34,7 +34,7 @@ const MAX_SHORT_BATCHES: usize = 1 << 17;
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
 /// How often a standby asks each mirror how far the archive has got.
 pub const STANDBY_POLL: Duration = Duration::from_secs(2);
-/// A standby counts as ready for this long after it last showed so. At a mirror of release 0873548 that is 3 s.
+/// A standby counts as ready for this long after it last showed so.
 pub const STANDBY_SILENCE: Duration = Duration::from_secs(4);
 
 /// What a program understands beyond the first messages of this version.
@@ -42,33 +42,17 @@ pub const STANDBY_SILENCE: Duration = Duration::from_secs(4);
 pub struct Features(u64);
 
 impl Features {
-    /// Release 4724764 lacks it, and is refused.
-    const CHECKUPS: u64 = 1;
-    /// [`Request::Clock`] and [`Reply::Timed`]. Release 0873548 lacks it.
-    const CLOCKS: u64 = 2;
-    /// Heartbeats in parcels, and [`Reply::Unheard`].
-    const CARRIED_BEATS: u64 = 4;
-    /// [`Request::DropArchive`] and [`Request::SyncArchive`].
-    const FLOORS: u64 = 1 << 5;
-    pub const OWN: Self = Self(Self::CHECKUPS | Self::CLOCKS | Self::CARRIED_BEATS | Self::FLOORS);
+    /// Checkups, clocks, heartbeats in parcels, and floors of the archive.
+    pub const OWN: Self = Self(1 | 1 << 1 | 1 << 2 | 1 << 5);
 
     /// Fails for a program that is too old to talk to.
-    pub fn check(self) -> Result<Self, Malformed> {
-        let cause =
-            "it is of release 4724764, which this program does not talk to: upgrade it to 0873548 first";
-        if self.0 & Self::CHECKUPS == 0 { Err(Malformed(cause.into())) } else { Ok(self) }
+    pub fn check(self) -> Result<(), Malformed> {
+        let is_current = self.0 & Self::OWN.0 == Self::OWN.0;
+        is_current.then_some(()).ok_or_else(Self::too_old)
     }
 
-    pub fn has_floors(self) -> bool {
-        self.0 & Self::FLOORS != 0
-    }
-
-    pub fn has_clocks(self) -> bool {
-        self.0 & Self::CLOCKS != 0
-    }
-
-    pub fn has_carried_beats(self) -> bool {
-        self.0 & Self::CARRIED_BEATS != 0
+    pub fn too_old() -> Malformed {
+        Malformed("it runs a release before 0.5, and must upgrade".into())
     }
 }
 
@@ -123,7 +107,7 @@ pub enum Request<'a> {
     CutArchive {
         end: u64,
     },
-    /// Release 0873548 sends these two, and does without an answer.
+    /// These two are no longer sent, and keep their numbers.
     StandbysWord,
     WriteOff,
     /// The [journal's time](crate::clock). It sets the mirror's count after a poll, and otherwise only mends drift.
@@ -218,8 +202,8 @@ pub struct Check {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply<'a> {
-    /// Only release 4724764 sends this.
-    Bare(Report),
+    /// The report of a mirror that is too old to talk to. So is a `Checkup`.
+    Bare,
     /// One of the pieces that answer a [`Request::ReadLog`]. If the log moves on meanwhile, they may start again.
     Log {
         tail: Option<Tail<'a>>,
@@ -238,9 +222,7 @@ pub enum Reply<'a> {
     Refused {
         cause: String,
     },
-    /// A report from or for release 0873548. Zeros at its end say that no standby has given its word, and that no mirror
-    /// is written off.
-    Checkup(Report, Condition, [u8; 5]),
+    Checkup,
     /// A report, with the mirror's count of the journal's time.
     Timed(Report, Condition, Option<Time>, Option<MachineId>),
     /// Half of the silence that would unseat this primary has passed, so its gateway may be losing its heartbeats.
@@ -266,7 +248,7 @@ pub struct Presence {
     pub is_served: bool,
     /// Those that are heard from, and hold nearly all of the history.
     pub warm_standbys: u8,
-    /// The log would take too long to fetch and replay at a takeover, so even standbys of release 0873548 replay it ahead.
+    /// The log would take too long to fetch and replay at a takeover, so standbys replay it ahead.
     pub is_long: bool,
 }
 

@@ -355,8 +355,7 @@ pub struct Subscription {
     pub sequence: u64,
     /// When the line that the caller named was booked. With `sequence`, it shows whether the hub has lost anything.
     pub line_at: Option<WallTime>,
-    /// Whether the hub knows that its data is the latest. One that does not say knows neither [`Order::MoveAgain`] nor
-    /// [`Request::Arrears`].
+    /// Whether the hub knows that its data is the latest. One that does not say is too old to talk to.
     #[serde(deserialize_with = "if_sent")]
     pub is_proven: Option<bool>,
 }

@@ -1,7 +1,7 @@
 """A receiver lists a part of a payment as `complete`, so its firm pays out less than the payee was sent.
 
 The hub is down, so the sender can spend only its hold of 1,000 of the 5,000. With --screened the part is held for review,
-with --exact the amount is what must arrive, and with --old-sender the sender runs 0873548.
+with --exact the amount is what must arrive, and with --old-sender the sender runs the previous release.
 """
 
 import csv
@@ -14,7 +14,7 @@ from typing import Any
 
 from firm import must, run
 from operators import Network, Node, SetupError, link, need
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE
 
 SCREENED, EXACT, OLD_SENDER = "--screened" in sys.argv, "--exact" in sys.argv, "--old-sender" in sys.argv
 
@@ -32,7 +32,7 @@ def last_event(node: Node, kind: str, payment: str) -> Any:
 
 def case(net: Network) -> tuple[bool, str, str]:
     hub, newest = net.hub("york", "USD:2"), net.binary
-    net.binary = THIRD_RELEASE if OLD_SENDER else newest
+    net.binary = PREVIOUS_RELEASE if OLD_SENDER else newest
     a = net.node("a", hub, "10000 USD")
     net.binary = newest
     b = net.node("b", hub, "10000 USD")
@@ -63,7 +63,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     found = [it["received"]["id"] for it in b.get("/v1/accounts/main/history?kind=received&state=complete")["entries"]]
 
     # The release before names the whole amount only in pieces that go side by side.
-    amounts = [Decimal(5000), None] if OLD_SENDER else [Decimal(5000)]
+    amounts = [Decimal(5000)]
     held = (
         all(short is True and intended in amounts for short, intended in seen)
         and listed[whole["id"]] == ("complete", "1500.00")

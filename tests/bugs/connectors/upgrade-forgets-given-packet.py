@@ -9,16 +9,16 @@ import sys
 import time
 
 from operators import Network, need
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE, THIRD_RELEASE
 from wire import CONTROL, Client, Receiver, pay, route, run, told
 
 
 def case(net: Network) -> tuple[bool, str, str]:
     new, net.binary = net.binary, THIRD_RELEASE
     a, b = net.line(2)
+    net.binary = new if CONTROL else PREVIOUS_RELEASE
+    net.upgrade_others(*[b] * (not CONTROL))
     net.binary = new
-    for node in (a, b) if CONTROL else (a,):
-        node.restart()
     need("a payment", lambda: a.pay(b.address, "1").complete)
     receiver, held = Receiver(), []
 

@@ -1,6 +1,6 @@
 """A payout that its payee has credited goes back to its payer too, if the hub's restore is finished before the payee's
-account is reopened. The payee's node is down meanwhile. With --old-payee it is up throughout, and runs 7ee4699c.
-With --old-hub both nodes are new and up, and the hub runs 7ee4699c. With --all-up all are new and up.
+account is reopened. The payee's node is down meanwhile. With --old-payee it is up throughout, and runs the previous release.
+With --old-hub both nodes are new and up, and the hub runs the previous release. With --all-up all are new and up.
 
 With --control the account is reopened before the finish.
 """
@@ -11,19 +11,19 @@ import time
 
 from frame import run
 from operators import Network, Node, SetupError, need, within
-from releases import on_released
+from releases import on_previous
 from restores import back_up_once, has_hub, listed, payout, restore_site
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     old_payee, old_hub = "--old-payee" in sys.argv, "--old-hub" in sys.argv
     is_away = not (old_payee or old_hub or "--all-up" in sys.argv)
-    with on_released(net, not old_hub):
+    with on_previous(net, not old_hub):
         hub = net.hub("york", "USD:2")
     a = net.node("a", hub, "1000 USD")
-    with on_released(net, not old_hub):
+    with on_previous(net, not old_hub):
         back_up_once(hub)
-    with on_released(net, not old_payee):
+    with on_previous(net, not old_payee):
         b = Node(net, "b", "init", "b", "--hub", hub.invite, "--asset", "USD")
         b.start()
     opening = ("ledger", "deposit", b.invite, "0", "USD", "--key", "opening")
@@ -46,7 +46,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     a.stop()
     if is_away:
         b.stop()
-    with on_released(net, not old_hub):
+    with on_previous(net, not old_hub):
         restore_site(hub)
     a.start()
     need("the nodes", lambda: has_hub(a) and (is_away or has_hub(b)), 90)

@@ -1,7 +1,7 @@
 """A payout to a key with no account, ordered as its hub is lost, stays pending for good after the hub's restore.
 
 Only the operator can know that the key is nobody's, so it returns the payout's review. With --strict nobody does.
-With --control the hub is only restarted, and the payout comes back. With --old-hub it runs 7ee4699c.
+With --control the hub is only restarted, and the payout comes back. With --old-hub it runs the previous release.
 """
 
 import signal
@@ -10,7 +10,7 @@ import time
 
 from frame import run
 from operators import Network, need, within
-from releases import on_released
+from releases import on_previous
 from restores import decide, has_hub, restore_site
 
 PAYOUTS = "/v1/accounts/main/payouts"
@@ -18,7 +18,7 @@ PAYOUTS = "/v1/accounts/main/payouts"
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     is_old = "--old-hub" in sys.argv
-    with on_released(net, not is_old):
+    with on_previous(net, not is_old):
         hub = net.hub("york", "USD:2")
     a = net.node("a", hub, "1000 USD")
     hub.must("backup", "set", net.folder / "store")
@@ -27,7 +27,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     hub.process.send_signal(signal.SIGSTOP)  # A machine that is lost closes no connection.
     a.api("POST", PAYOUTS, order)
     time.sleep(1)
-    with on_released(net, not is_old):
+    with on_previous(net, not is_old):
         hub.restart() if control else restore_site(hub)
     need("the node to call", lambda: has_hub(a), 90)
     hub.must("restore", "--finish")
@@ -39,7 +39,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
 
     is_back = within(20, has_it_back)
     if not is_back:
-        with on_released(net, not is_old):
+        with on_previous(net, not is_old):
             hub.restart()
         a.restart()
         is_back = within(20, has_it_back)

@@ -28,6 +28,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         store = move_to_store(a)
     before = a.balance()
     a.stop(signal.SIGTERM)
+    net.upgrade_others()
     away = store if control else store.rename(net.folder / "away")
     a.launch()
     if within(20, lambda: a.process.poll() is not None):

@@ -1,8 +1,7 @@
 """A hub is restored twice while its members pay out in a ring and withdraw. Its operator does only what the guide says.
 
 In the end the hub owes just what its bank has, each withdrawal was handed out or given back once, and nothing waits.
-With --old-hub or --old-nodes that side runs 7ee4699c. That repeats no withdrawal and sets nothing off, so customers then
-withdraw nothing and have money to spare. With --control the hub is only restarted.
+With --old-hub or --old-nodes that side runs the previous release. With --control the hub is only restarted.
 """
 
 import random
@@ -14,16 +13,16 @@ from decimal import Decimal
 
 from frame import run
 from operators import Network, Node, need, within
-from programs import FOURTH_RELEASE
+from programs import PREVIOUS_RELEASE
 from restores import back_up_once, has_hub, listed, restore_site
 
 IS_HUB_OLD, ARE_NODES_OLD = "--old-hub" in sys.argv, "--old-nodes" in sys.argv
 IS_MIXED = IS_HUB_OLD or ARE_NODES_OLD
-MONEY = 100_000 if IS_MIXED else 100
+MONEY = 100
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    old = FOURTH_RELEASE if IS_MIXED else net.binary
+    old = PREVIOUS_RELEASE if IS_MIXED else net.binary
     hubs, nodes_program = (old if is_old else net.binary for is_old in (IS_HUB_OLD, ARE_NODES_OLD))
     net.binary = hubs
     hub = net.hub("york", "USD:2")
@@ -44,7 +43,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
             turn = len(orders)
             payer, payee = nodes[turn % 3], nodes[(turn + 1) % 3]
             payout = {"key": f"k{turn}", "amount": str(dice.randint(40, 90)), "to": payee.key, "memo": "main"}
-            is_cash = not IS_MIXED and dice.random() < 0.1
+            is_cash = dice.random() < 0.1
             orders.append(
                 (payer, "withdrawals", {"key": f"k{turn}", "amount": "1"}) if is_cash else (payer, "payouts", payout)
             )

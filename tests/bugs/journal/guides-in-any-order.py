@@ -1,16 +1,15 @@
-"""Backups, moves of mirrors and an upgrade from 0873548, in several orders, and after each a restore from every backup.
+"""Backups, moves of mirrors and an upgrade from the previous release, in several orders, and after each a restore from every backup.
 
 A restore has all that was confirmed, or says why it does not start. With --control all is on this version.
 """
 
 import shutil
-import signal
 import time
 from pathlib import Path
 
 from journal_rig import Instance, Mirror, Site, endpoints, run
 from operators import Hub, Network, need, within
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE
 
 # A mirror that is moved is left running with its old copy, stopped, or erased.
 ORDERS = [
@@ -34,10 +33,7 @@ def move(net: Network, site: Site, name: str, fate: str) -> Mirror:
     node, old = site.primary, site.mirrors.pop(0)
     site.mirrors.append(Mirror(net, site.node.folder / name, site.node.key).start())
     node.set("mirrors", endpoints(site.mirrors))
-    if net.binary == THIRD_RELEASE:
-        node.process.send_signal(signal.SIGHUP)
-    else:
-        node.use_mirrors(site.mirrors)
+    node.use_mirrors(site.mirrors)
     keys = {mirror.key for mirror in site.mirrors}
     need("the move", lambda: {mirror["key"] for mirror in node.journal()["mirrors"]} == keys and node.is_mirrored())
     if fate != "leave":
@@ -87,7 +83,7 @@ def follow(net: Network, hub: Hub, name: str, steps: list[str], new: Path) -> li
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     new = net.binary
-    old = net.binary = new if control else THIRD_RELEASE
+    old = net.binary = new if control else PREVIOUS_RELEASE
     hub, faults = net.hub("york", "USD:2"), []
     for number, steps in enumerate(ORDERS):
         net.binary = old

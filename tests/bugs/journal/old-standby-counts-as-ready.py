@@ -1,6 +1,6 @@
 """In a rolling upgrade, the new primary says that a takeover is possible by a standby that cannot read its journal.
 
-The standby is upgraded from 0873548 first, as the guide says. The old primary hands over before its machine has
+The standby is upgraded from the previous release first, as the guide says. The old primary hands over before its machine has
 the new binary, and comes back as a standby on the old program. `status` names no problem. When the
 new primary dies, that standby exits and nothing serves. With --hub it is a hub. With --control it is upgraded too.
 """
@@ -11,13 +11,13 @@ import time
 
 from operators import need, network, within
 from pairs import Pair, run
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE
 
 
 def main(control: bool) -> bool:
     with network() as net:
         new = net.binary
-        net.binary = THIRD_RELEASE
+        net.binary = PREVIOUS_RELEASE
         hub = net.hub("york", "USD:2")
         a = net.node("a", hub, "100 USD")
         pair = Pair(hub if "--hub" in sys.argv else a)

@@ -1,4 +1,4 @@
-"""A node with a standby, three mirrors and a spare goes from 0873548 to this version under load, and loses nothing.
+"""A node with a standby, three mirrors and a spare goes from the previous release to this version under load, and loses nothing.
 
 The processes are upgraded in three orders, and the primary is killed after each step, so that takeovers meet mirrors
 and logs of both versions. With --control all begin on this version.
@@ -9,7 +9,7 @@ from pathlib import Path
 
 from journal_rig import Credits, Instance, Process, Site, run
 from operators import Network, need
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE
 
 ORDERS = [[0, 1, 2, 3, 5, 4], [4, 0, 5, 3, 2, 1], [1, 5, 3, 2, 4, 0]]
 
@@ -62,7 +62,7 @@ def settle_balance(instances: list[Instance]) -> float:
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     new = net.binary
-    old = net.binary = new if control else THIRD_RELEASE
+    old = net.binary = new if control else PREVIOUS_RELEASE
     hub, seen = net.hub("york", "USD:2"), []
     for number, order in enumerate(ORDERS):
         net.binary = old

@@ -1,11 +1,10 @@
-"""Each layout that the guides of 0873548 describe is upgraded under load as docs/guides/upgrading.md says.
+"""Each layout that the guides of the previous release describe is upgraded under load as docs/guides/upgrading.md says.
 
-Nothing is lost, and nobody ends up with fewer copies: where a mirror is lacking, the new standby says what to type, and
-fences nothing. The mirrors' own machines are played by 127.0.0.2. With --control only the layout without a standby runs.
-With --hubs each is a hub's, which takes deposits while two nodes of 0873548 pay each other through it.
+Nothing is lost, and nobody ends up with fewer copies.
+The mirrors' own machines are played by 127.0.0.2. With --control only the layout without a standby runs.
+With --hubs each is a hub's, which takes deposits while two nodes of the previous release pay each other through it.
 """
 
-import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,13 +12,13 @@ from pathlib import Path
 from typing import Any
 
 from frame import run
-from journal_rig import Credits, Instance, Mirror, Process, Site, endpoints
+from journal_rig import Credits, Instance, Process, Site, endpoints
 from operators import DIRECT, HOST, Hub, Network, Output, link, need, within
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE
 
 ELSEWHERE = "127.0.0.2"
 # The mirrors, where they are, the spares and the standbys.
-LAYOUTS = [(2, HOST, 0, 0), (3, ELSEWHERE, 1, 0), (2, ELSEWHERE, 1, 1), (3, ELSEWHERE, 0, 1), (3, HOST, 0, 2)]
+LAYOUTS = [(2, HOST, 0, 0), (3, ELSEWHERE, 1, 0), (3, HOST, 1, 1), (3, HOST, 0, 1), (3, HOST, 0, 2)]
 
 
 class HubInstance(Instance):
@@ -70,24 +69,7 @@ def primary_of(instances: list[Instance]) -> Instance:
     return next(it for it in instances if it.is_ready())
 
 
-def add_mirror(net: Network, site: Site, primary: Instance, standby: Instance) -> None:
-    """The standby has just been started on the new program."""
-    epoch = primary.journal()["epoch"]
-    need("its refusal", lambda: standby.process.poll() is not None)
-    need(
-        "what to type", lambda: f"init-mirror --address {HOST}:PORT --client {site.node.key}" in standby.log.read_text()
-    )
-    need("the primary to go on", lambda: primary.credit("0.01") and primary.journal()["epoch"] == epoch)
-    site.mirrors.append(Mirror(net, site.node.folder / "beside", site.node.key).start())
-    standby.set("mirrors", endpoints(site.mirrors))
-    if len(site.mirrors) == 3:
-        primary.set("mirrors", endpoints(site.mirrors))
-        primary.process.send_signal(signal.SIGHUP)
-        need("three mirrors", lambda: [it["caught_up"] for it in primary.journal()["mirrors"]] == [True] * 3)
-    standby.start()
-
-
-def upgrade(net: Network, site: Site, lacks_mirror: bool) -> str | None:
+def upgrade(site: Site) -> str | None:
     """What went wrong, if anything did."""
     instances = [site.primary, *site.standbys]
     credits = Credits(instances)
@@ -98,8 +80,6 @@ def upgrade(net: Network, site: Site, lacks_mirror: bool) -> str | None:
         primary = primary_of(instances)
     for standby in (it for it in instances if it is not primary):
         restart(standby)
-        if lacks_mirror:
-            add_mirror(net, site, primary, standby)
     if site.standbys:
         time.sleep(4)
         need("a takeover to be possible", primary.can_take_over, 60)
@@ -120,13 +100,13 @@ def upgrade(net: Network, site: Site, lacks_mirror: bool) -> str | None:
     return None if balance == credits.confirmed else f"{balance} of {credits.confirmed}"
 
 
-def upgrade_hub(net: Network, site: HubSite, new: Path, lacks_mirror: bool) -> str | None:
+def upgrade_hub(net: Network, site: HubSite, new: Path) -> str | None:
     """The hold is so small that no five payments pass without the hub."""
     payer, payee = (net.node(site.node.name + name, site.node, "100000 USD") for name in "ab")
     link(payer, payee, "40 USD")
     net.binary, outcomes = new, []
     with ThreadPoolExecutor() as pool:
-        upgrading = pool.submit(upgrade, net, site, lacks_mirror)
+        upgrading = pool.submit(upgrade, site)
         while not upgrading.done():
             outcomes.append(payer.pay(payee.address, "10"))
             time.sleep(0.1)
@@ -137,17 +117,17 @@ def upgrade_hub(net: Network, site: HubSite, new: Path, lacks_mirror: bool) -> s
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    new, old = net.binary, THIRD_RELEASE
+    new, old = net.binary, PREVIOUS_RELEASE
     net.binary = old
     hub, faults = net.hub("york", "USD:2"), []
     for number, (mirrors, host, spares, standbys) in enumerate(LAYOUTS[:1] if control else LAYOUTS):
         net.binary = old
-        layout, lacks_mirror = (f"n{number}", mirrors, spares, standbys, host), standbys > 0 and host == ELSEWHERE
+        layout = (f"n{number}", mirrors, spares, standbys, host)
         if "--hubs" in sys.argv:
-            fault = upgrade_hub(net, HubSite(net, hub, *layout).start(60), new, lacks_mirror)
+            fault = upgrade_hub(net, HubSite(net, hub, *layout).start(60), new)
         else:
             site, net.binary = Site(net, hub, *layout).start(60), new
-            fault = upgrade(net, site, lacks_mirror)
+            fault = upgrade(site)
         if fault:
             faults.append(f"{LAYOUTS[number]}: {fault}")
     return not faults, f"expected as much as was confirmed in each layout; saw {faults or 'that'}"

@@ -3,21 +3,16 @@
 The maker owns 100 EUR, and its customer has 10,000. The neighbour rejects a swap of its own of 80 USD, which leaves a ceiling of 100. After the crash it marks five new swaps
 of 100.005 USD `resent`. Less the forwarding fee each is within the ceiling, so it is covered. With the fee it is not, so nothing is drawn, and the next is covered too.
 With --control they are of 100.000.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import signal
-import sys
 import time
 from decimal import Decimal
 
 from neighbour import said
 from operators import Network, need
-from rawlink import Peer
 from swapper import Swapper, maker_with
 from wire import CONTROL, run
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

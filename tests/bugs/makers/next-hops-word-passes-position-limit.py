@@ -2,21 +2,16 @@
 
 The limit is 100 EUR. The neighbour rejects a swap of its own of 90 USD at 1.00. After the crash the euro costs 1.01. It marks a new swap of 100.9 USD `resent`,
 which is priced at under 100 EUR, and says that it has counted more. With --control it says what it got.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import signal
-import sys
 import time
 from decimal import Decimal
 
 from neighbour import said
 from operators import Network, need
-from rawlink import Peer
 from swapper import Swapper, maker_with
 from wire import CONTROL, run
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

@@ -3,7 +3,6 @@
 An overdraft is lowered from 5000 to 0, and the old file is put back beside the same data folder: it is 5000 again.
 With --empty it is edited to 0 before the first start on an empty folder, stays 5000, and nothing says so.
 With --stopped it goes to 0 and back while the standby is stopped, and a takeover comes before the second reload.
-With --upgrade, under 0873548, the standby's file gets the edit to 900 and misses the next to 0. Its takeover sets 900.
 See journal/settings.md. With --control the old file comes with its folder, or the folder sees each edit.
 """
 
@@ -16,9 +15,8 @@ from collections.abc import Callable
 from decimal import Decimal
 from pathlib import Path
 
-from operators import Network, Node, need, network
+from operators import Node, need, network
 from pairs import Pair, run, token_hash
-from programs import THIRD_RELEASE
 
 TERMS = "/v1/accounts/shop/terms"
 
@@ -80,42 +78,15 @@ def stopped_standby(a: Node, control: bool) -> tuple[int, str]:
     return 5000, after_takeover(pair, first)
 
 
-def upgrade(net: Network, a: Node, program: Path, control: bool) -> tuple[int, str]:
-    pair = Pair(a)
-    first = pair.primary()
-    # Only an instance that has served has a record of its file.
-    for index in (1 - first, first):
-        pair.await_standby()
-        a.must("handover")
-        need("the handover", lambda index=index: pair.primary() == index)
-    for value, configs in ((900, pair.configs), (0, pair.configs if control else [pair.configs[first]])):
-        for config in configs:
-            edit(config, value)
-        pair.processes[first].send_signal(signal.SIGHUP)
-        time.sleep(1)
-    net.binary = program
-    pair.stop(1 - first)
-    pair.start(1 - first)
-    time.sleep(2)
-    return 0, after_takeover(pair, first)
-
-
 def main(control: bool) -> bool:
     with network() as net:
-        program = net.binary
-        if "--upgrade" in sys.argv:
-            net.binary = THIRD_RELEASE
         a = net.node("a", net.hub("york", "USD:2"), "100 USD")
         token = token_hash("the-shops-token-0123456789")
         a.add_settings(f'[node.accounts.shop]\nmethod = "USD@york"\ntoken_sha256 = "{token}"\noverdraft = "5000"')
-        if "--upgrade" not in sys.argv:
-            a.keep_settings_in_config()
+        a.keep_settings_in_config()
         a.restart()
-        if "--upgrade" in sys.argv:
-            expected, seen = upgrade(net, a, program, control)
-        else:
-            case = empty_folder if "--empty" in sys.argv else stopped_standby if "--stopped" in sys.argv else old_file
-            expected, seen = case(a, control)
+        case = empty_folder if "--empty" in sys.argv else stopped_standby if "--stopped" in sys.argv else old_file
+        expected, seen = case(a, control)
         print(f"expected an overdraft of {expected}; saw {seen}")
         return Decimal(seen) != expected
 

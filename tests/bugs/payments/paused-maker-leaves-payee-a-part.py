@@ -11,7 +11,7 @@ from typing import Any
 
 from firm import must, run
 from operators import Feed, Network, Node, link, need, within
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE, THIRD_RELEASE
 
 FIRM, OLD_RECEIVER = "--firm" in sys.argv, "--old-receiver" in sys.argv
 AMOUNT, FUNDS, PAYMENTS = "50000", Decimal(60_000), "/v1/accounts/amina/payments"
@@ -19,10 +19,14 @@ AMOUNT, FUNDS, PAYMENTS = "50000", Decimal(60_000), "/v1/accounts/amina/payments
 
 def corridor(net: Network) -> tuple[Node, Node, Node]:
     york, nairobi = net.hub("york", "USD:2"), net.hub("nairobi", "KES:0")
-    sender, maker = net.maker("sender", york, "100000 USD"), net.maker("maker", york, "100000 USD")
+    sender, newest = net.maker("sender", york, "100000 USD"), net.binary
     relays = [net.node(f"relay{number}", york, "10000 USD") for number in range(3)]
+    # Only a maker of the previous release talks to both.
+    net.binary = PREVIOUS_RELEASE if OLD_RECEIVER else newest
+    maker = net.maker("maker", york, "100000 USD")
     Feed(maker, '{"KES": "0.00775"}')
     maker.restart()
+    net.binary = newest
     maker.must("join", nairobi.invite)
     nairobi.must("ledger", "deposit", maker.invite, "20000000", "KES")
     limits = {"USD": "200000", "KES": "20000000"}
@@ -36,7 +40,6 @@ def corridor(net: Network) -> tuple[Node, Node, Node]:
     sender.must("deposit", str(FUNDS), "USD", "--account", "amina")
     sender.must("account", "fee", "amina", "--fixed", "2 USD", "--share", "0.5%")
     sender.must("budget", "set", "10000", "USD")
-    newest = net.binary
     net.binary = THIRD_RELEASE if OLD_RECEIVER else newest
     receiver = net.node("receiver", nairobi, "2000000 KES")
     net.binary = newest

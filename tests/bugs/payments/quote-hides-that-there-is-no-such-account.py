@@ -1,23 +1,26 @@
 """A quote is given for an account that its receiver does not have, and only the payment finds that out.
 
 With --old-receiver the receiver runs 0873548, which answers no check and must get no payee.
-With --old-relay only the node between the two ends does.
+With --old-relay the node between the two ends runs the previous release.
 """
 
 import sys
 
 from firm import must, pay, run
 from operators import Network, Node, link, need, within
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE, THIRD_RELEASE
 
 OLD = {"receiver": "--old-receiver" in sys.argv, "relay": "--old-relay" in sys.argv}
+# Only a relay of the previous release talks to both.
+PROGRAMS = {"relay": PREVIOUS_RELEASE} if any(OLD.values()) else {}
+PROGRAMS |= {"receiver": THIRD_RELEASE} if OLD["receiver"] else {}
 PAYEE = {"name": "Bruno Otieno"}
 
 
 def line(net: Network) -> list[Node]:
     hub, newest, nodes = net.hub("york", "USD:2"), net.binary, []
     for name in ("sender", "relay", "receiver"):
-        net.binary = THIRD_RELEASE if OLD.get(name) else newest
+        net.binary = PROGRAMS.get(name, newest)
         nodes.append(net.node(name, hub, "1000 USD"))
     net.binary = newest
     link(nodes[0], nodes[1], "100 USD")

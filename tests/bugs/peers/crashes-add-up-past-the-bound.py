@@ -4,7 +4,6 @@ The neighbour keeps its cap in flight to itself round the ring neighbour, relay,
 relay has been killed, and does not send them again. With --control it rejects them.
 After each start it says nothing of them. With --disowns its `Open` leaves them out, with --overdue it calls them overdue,
 and with --waits it gives them an hour, so that it pays.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
@@ -15,12 +14,9 @@ from decimal import Decimal
 
 from neighbour import FUND, USD, Member, fulfill_frame, hold, lane, limits, link_over_line, on_prepare, units
 from operators import carries, need
-from rawlink import Peer
 from wire import CONTROL, run
 
 CRASHES = 6
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net) -> tuple[bool, str, str]:

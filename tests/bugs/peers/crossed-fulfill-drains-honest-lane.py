@@ -5,22 +5,17 @@ with that id which the relay does not know of: at first a millionth from before 
 millionth under the same id so that it crosses the Fulfill. That Fulfill ends the millionth, and far's F00 for it is still to come.
 The neighbour says Forget and sends 8 under the id. The stale F00 ends that at the relay, far forwards it, and so it begins again.
 With --control the neighbour lets the F00 pass before it sends the 8.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
-import sys
 import time
 from queue import Empty
 
 from neighbour import CAPTURE, FUND, USD, Bundle, Member, fulfill_frame, hold, lane, limits, link_over_line, units
 from operators import carries, need
-from rawlink import Peer
 from wire import CONTROL, run
 
 DELAY, ROUNDS, CRUMB = 0.04, 120, 1000
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net) -> tuple[bool, str, str]:

@@ -6,7 +6,6 @@ them and forwards them again, the neighbour rejects them, and the relay takes ea
 
 The plain form has default settings and 5,500 packets of 0.0009, which the neighbour keeps. With --lie, far's operator has set `dust` for the asset
 (lower than the default), and one packet of 10 will do: the neighbour says that it counted nothing of it. With --no-hold far's hold limit for the relay is zero, which once made more count as dust. With --control the 200 are rejected.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
@@ -15,15 +14,12 @@ import time
 
 from neighbour import USD, fulfill_frame, lane, on_prepare, units
 from operators import Network, need, within
-from rawlink import Peer
 from ring import Ring
 from wire import CONTROL, run
 
 LIES = "--lie" in sys.argv
 COUNT, AMOUNT = (1, "10") if LIES else (5500, "0.0009")
 BULKY, RESTARTS, TRIAL_S = 200, 3, 27
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def reject(bundle) -> bytes:

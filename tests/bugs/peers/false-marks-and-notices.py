@@ -18,7 +18,7 @@ from operators import Network, Node, carries, need, within
 from rawlink import OPEN, PREPARE, Peer, Reader, blob, listed, varint
 from ring import Ring
 
-rawlink.HELLO = b"\x0d\x0f"
+rawlink.HELLO = b"\x0d\x1f"
 EARLY = b"\2\0"
 AMOUNT = Decimal("0.1")
 

@@ -4,7 +4,6 @@ The maker owns 100 EUR, with a position limit of 100 and a loss budget of 10. It
 The maker is stopped with SIGTERM, with nothing in flight, and started again. Meanwhile the euro has risen by 4%. The neighbour then marks a new
 swap of 450 USD `resent`, and fulfils it as its own next hop. With --control that swap is not marked.
 With --crash the maker is killed, just after a real swap of 90 USD, and the false repeat is of as much. With --funds too, but only its own money limits it.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import signal
@@ -14,14 +13,11 @@ from decimal import Decimal
 
 from neighbour import said
 from operators import Network, need
-from rawlink import Peer
 from swapper import Swapper, maker_with
 from wire import CONTROL, run
 
 LIMIT = "1000" if "--funds" in sys.argv else "100"
 CRASHES = "--crash" in sys.argv or "--funds" in sys.argv
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

@@ -1,4 +1,4 @@
-"""With a sender of 7ee4699c, the second relay outwaits the first, so a slow receiver's loss lands on the lane between them.
+"""With a sender of the previous release, the second relay outwaits the first, so a slow receiver's loss lands on the lane between them.
 
 --control has a sender of this release.
 """
@@ -8,13 +8,13 @@ from threading import Timer
 
 from frame import run
 from operators import Network, link, need
-from programs import FOURTH_RELEASE
+from programs import PREVIOUS_RELEASE
 from surging import SlowDisk, losses
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     hub, own = net.hub("york", "USD:2"), net.binary
-    net.binary = own if control else FOURTH_RELEASE
+    net.binary = own if control else PREVIOUS_RELEASE
     a = net.node("a", hub, "10000 USD")
     net.binary = own
     b, c = (net.node(name, hub, "10000 USD") for name in "bc")

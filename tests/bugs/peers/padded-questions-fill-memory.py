@@ -3,21 +3,17 @@
 The neighbour leaves 5 in flight at the crash, which makes a ceiling. Afterwards it holds its room with a bundle of its own, and sends millionths
 marked `resent`, each with 250 KiB of trailing bytes. Each may ask its next hop, and the relay keeps its whole frame meanwhile.
 With --control they are not marked.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
-import sys
 import time
 
 from neighbour import FUND, USD, Member, lane, units
 from operators import Network, need
-from rawlink import Peer, resident_mib
+from rawlink import resident_mib
 from wire import CONTROL, run
 
 COUNT, PADDING = 4000, bytes(250 << 10)
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

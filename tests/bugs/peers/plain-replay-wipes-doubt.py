@@ -2,22 +2,17 @@
 
 The relay takes that for the listed bundle's repeat. The honest next hop, which has counted the first copy, answers F00, and any Reject clears the stake.
 With --control the neighbour sends no replay.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
 import signal
-import sys
 import time
 
 from neighbour import FUND, USD, Member, fulfill_frame, hold, lane, limits, link_over_line, on_prepare, units
 from operators import Network, carries, need, within
-from rawlink import Peer
 from wire import CONTROL, run
 
 CRASHES = 6
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

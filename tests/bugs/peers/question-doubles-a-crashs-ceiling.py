@@ -2,21 +2,16 @@
 
 The ring is neighbour, relay, far, neighbour. It takes 10 at the crash, of which 5 were under the ceiling. It then sends a new bundle of 5 marked `resent`,
 which may ask in that ceiling's name, and fulfils it too late for the relay. With --control that bundle is not marked `resent`.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
 import signal
-import sys
 import time
 
 from neighbour import USD, Bundle, fulfill_frame, lane, on_prepare, units
 from operators import Network, carries, need
-from rawlink import Peer
 from ring import Ring
 from wire import CONTROL, run
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

@@ -3,23 +3,18 @@
 The ring is neighbour, relay, far, neighbour. Both nodes are stopped cleanly and started. The neighbour uses up its room to relay, and then sends new bundles
 marked `resent`, with 30 ms to live at the relay. Rule 6 refuses them, so the relay passes them on as questions, with a deadline of zero. far gives a question
 a fresh life of its own, in which the neighbour fulfils it. With --control the bundles are not marked `resent`.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
 import signal
-import sys
 import threading
 import time
 
 from neighbour import CAPTURE, FUND, USD, Member, fulfill_frame, hold, lane, limits, on_prepare, units
 from operators import Network, carries, link, need
-from rawlink import Peer
 from wire import CONTROL, run
 
 MARGIN = 0.5
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

@@ -2,20 +2,15 @@
 
 Default limits, line a, b, c. a and b are stopped cleanly and started. `odd` sends questions (`resent`, deadline zero) round the ring odd, a, b, odd, and answers none.
 b stakes each of them whether there is room or not. odd then leaves its lane out of `Lanes`, so b never judges. With --control they are ordinary bundles.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
 import signal
-import sys
 import time
 
 from neighbour import FUND, USD, Member, lane, units
 from operators import Network, carries, need
-from rawlink import Peer
 from wire import CONTROL, run
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

@@ -2,23 +2,19 @@
 
 The answers to an `Open` wait for a commit. The neighbour asks about as many unknown ids as it may, and dials again.
 With --control it keeps its first connection.
-With --as-previous it poses as the previous release, and asks with bundles that are marked `resent`.
 """
 
 import os
 import signal
-import sys
 import time
 from contextlib import suppress
 
-from neighbour import USD, Member, limits
+from neighbour import Member, limits
 from operators import Network
-from rawlink import Peer, resident_mib
+from rawlink import resident_mib
 from wire import CONTROL, run
 
 DIALS, PAGES, IDS = 12, 31, 8192
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:
@@ -26,8 +22,7 @@ def case(net: Network) -> tuple[bool, str, str]:
     node, odd = net.node("node", hub, "10000 USD"), Member(hub)
     node.put("/v1/peers/odd", {"key": odd.key, "lanes": limits(10)})
     peer, ids = odd.link(node), [os.urandom(8) for _ in range(IDS)]
-    repeats = [peer.prepare(USD, [], "g.x", [], id=id, flags=b"\1\0") for id in ids]
-    page = repeats if Peer.poses_as_previous else [peer.open(ids, None, is_last=False)]
+    page = [peer.open(ids, None, is_last=False)]
     before = resident_mib(node.process)
     for mirror in node.mirrors:
         mirror.send_signal(signal.SIGSTOP)

@@ -3,23 +3,19 @@
 The ring is neighbour, maker, relay, neighbour. The neighbour marks new bundles `resent`. The maker asks about each at its last rate,
 the relay passes the question on, and the neighbour fulfils it. Past one cap the maker counts 0 EUR for each, and the relay all of it.
 With --control only the maker restarts.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
 import signal
-import sys
 import time
 from decimal import Decimal
 
 from neighbour import FUND, USD, Member, fulfill_frame, lane, limits, on_prepare, units
 from operators import Network, carries, need
-from rawlink import Peer, blob, listed, raw
+from rawlink import blob, listed, raw
 from wire import CONTROL, run
 
 EUR = "EUR@york"
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

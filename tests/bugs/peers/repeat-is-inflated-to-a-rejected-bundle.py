@@ -3,22 +3,17 @@
 The ring is neighbour, relay, far, neighbour. The neighbour rejects its own bundle of 10, which far had listed, and sends 0.01 under the same id.
 Far crashes before the end of that listing is on disk. The relay sends the 0.01 again, and far makes it 10. The relay is never down.
 With --control the bundle of 0.01 has an id of its own.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
-import sys
 import time
 from functools import partial
 from queue import Queue
 
 from neighbour import USD, fulfill_frame, on_prepare, units
 from operators import Network, SetupError, within
-from rawlink import Peer
 from ring import Ring, link_with_cap
 from wire import CONTROL, run
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

@@ -3,19 +3,15 @@
 The neighbour pays 50 through the relay, says `Forget`, and sends the bundle again as re-sent. The next hop answers it as
 a duplicate. The neighbour pays twice, and the second 50 lies in the honest lane's hold, where nobody captures it and the
 relay's books leave it out. With --control the relay has been up for more than 15 s.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
-import sys
 import time
 
 from neighbour import FUND, USD, Member, hold, lane, limits, payment, said, secret_with
 from operators import carries, need
-from rawlink import Peer, listed
+from rawlink import listed
 from wire import CONTROL, run
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net):

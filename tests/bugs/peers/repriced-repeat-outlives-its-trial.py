@@ -3,22 +3,17 @@
 The ring is neighbour, relay, far, neighbour. A bundle of 5 is under the relay's ceiling, and listed at far. Far is back 10 s after the crash. The neighbour
 repeats the bundle as 0.01 with 2 s to live. Far makes it a question about 5 that lives for 15 s, and the neighbour fulfils that, or else the first, after the relay's trial.
 With --control it fulfils before the trial.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
-import sys
 import time
 from functools import partial
 from queue import Empty, Queue
 
 from neighbour import USD, fulfill_frame, lane, limits, on_prepare, units
 from operators import HOST, Network, carries, need
-from rawlink import Peer
 from ring import Ring, link_with_cap
 from wire import CONTROL, run
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

@@ -1,22 +1,17 @@
 """A neighbour that pays next to nothing and never says Forget has a relay keep more of its Fulfills after each restart, without limit.
 
 In each run it sends packets of a millionth around a ring, and fulfils them with bulky data. With --control the relay is not restarted.
-With --as-previous the neighbour poses as the previous release.
 """
 
 import os
-import sys
 import time
 
 from neighbour import USD, fulfill_frame, on_prepare
 from operators import Network, carries, need
-from rawlink import Peer
 from ring import Ring
 from wire import CONTROL, run
 
 LIMIT_MIB, RUNS, PACKETS = 8 + 4, 5, 120
-
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:
@@ -37,7 +32,7 @@ def case(net: Network) -> tuple[bool, str, str]:
 
     kept = 0
     for id in ids:
-        into.send(into.prepare(USD, [], "g.nowhere", parts, id=id, flags=b"\1\0"))
+        into.send(into.open([id], is_last=False))
         answer = into.answers.get(timeout=10)
         kept += len(answer) * (answer[0] == 3)
     need("the Fulfills to have been kept", lambda: kept > 1 << 20, 0)

@@ -4,7 +4,7 @@ The line is a, b, c, with caps of 500, and a is 80 ms away. a has 437 in flight 
 gets one packet of 1 onto the lane to c before a's repeat, and stalls it. a's share is then seven eighths of 499, so the repeat waits until it has expired.
 The neighbour rejects its packet, and pays nothing. With --cap, its bound is 140 and its packet is of 70, so that the repeat is over the lane's cap too.
 With --credit that packet is of 70 too, and b's hold with c is 500. With --count it sends packets of nothing, as many as the lane takes.
-With --as-previous it poses as the previous release. With --control the neighbour rejects its packet at once.
+With --control the neighbour rejects its packet at once.
 """
 
 import os
@@ -15,12 +15,10 @@ import time
 
 from neighbour import FUND, USD, Member, lane, limits, link_over_line, on_prepare, units
 from operators import HOST, Network, carries, need
-from rawlink import Peer
 from wire import CONTROL, run
 
 LIMIT, PACKET = (70, 70) if "--cap" in sys.argv or "--credit" in sys.argv else (10, 1)
 HOLD, COUNT = 500 if "--credit" in sys.argv else 1000, 64 if "--count" in sys.argv else 0
-Peer.poses_as_previous = "--as-previous" in sys.argv
 
 
 def case(net: Network) -> tuple[bool, str, str]:

@@ -1,13 +1,13 @@
-"""A clerk's `tallow` is of this release, and her operator's node still runs 7ee4699c. In the control both are new."""
+"""A clerk's `tallow` is of this release, and her operator's node still runs the previous release. In the control both are new."""
 
 from firm import must
 from frame import run
 from operators import Network
-from releases import PAYMENTS, on_released, open_bureau, remittance
+from releases import PAYMENTS, on_previous, open_bureau, remittance
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    with on_released(net, control):
+    with on_previous(net, control):
         a, b = net.line(2)
         sent = must(a, "POST", PAYMENTS, remittance("rent", open_bureau(b)))
     it = b.run("remittance", "return", sent["id"], "--reason", "not collected", "--account", "bureau")

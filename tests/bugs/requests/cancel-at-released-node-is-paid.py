@@ -1,14 +1,14 @@
-"""The new program is installed, and the node still runs 7ee4699c. A failed row is paid another way and cancelled.
+"""The new program is installed, and the node still runs the previous release. A failed row is paid another way and cancelled.
 The node is then upgraded, and the file is run with `--retry-failed`. In the control the node is new from the start.
 """
 
 from frame import run
 from operators import Network, need
-from releases import on_released, upgrade
+from releases import on_previous, upgrade
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    with on_released(net, control):
+    with on_previous(net, control):
         a, b = net.line(2)
         juma = b.open_account("juma", "USD")
         b.must("account", "remove", "juma")

@@ -23,6 +23,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         need("the payment", lambda: b.balance("shop") == 30)
         if control:
             back_up_once(a)
+    net.upgrade_others(a)
     restore_site(a)
     a.must("token", "reset")
     a.must("policy", "reset")

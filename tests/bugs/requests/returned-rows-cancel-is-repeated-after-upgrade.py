@@ -1,4 +1,4 @@
-"""Two remittances are cancelled at a node of 7ee4699c. Its receiver cancels one, and had returned the other.
+"""Two remittances are cancelled at a node of the previous release. Its receiver cancels one, and had returned the other.
 A cancel that did not exit with 0 is repeated after the upgrade, and a retry must then pay neither row.
 
 In the control the node is new from the start.
@@ -6,11 +6,11 @@ In the control the node is new from the start.
 
 from frame import run
 from operators import Network, need
-from releases import on_released, open_bureau, upgrade
+from releases import on_previous, open_bureau, upgrade
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    with on_released(net, control):
+    with on_previous(net, control):
         a, b = net.line(2)
         to = open_bureau(b)
     file = f"key,to,amount,asset,payee_name\nwaits,{to},5,USD,Bruno\nback,{to},7,USD,Carla\n".encode()
@@ -35,7 +35,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         a.must("payment", f"may/{row}", "--cancel")
     pay("--retry-failed")
     seen = exits, b.get("/v1/accounts/bureau/remittances")["reviews"]
-    expected = {"waits": 0, "back": 0 if control else 4}, []
+    expected = {"waits": 0, "back": 0}, []
     return seen == expected, f"expected exits and waiting remittances of {expected}; saw {seen}"
 
 

@@ -2,7 +2,7 @@
 
 The payee's operator credits the 30 with `--lost`, as the guide says. The payment must then end, at its timeout of 20 s.
 It stays pending, and the charge that the guide asks for takes 100. In the control the credit comes after the payment's end.
-With --released the payer runs 7ee4699c.
+With --released the payer runs the previous release.
 """
 
 import signal
@@ -13,7 +13,7 @@ from decimal import Decimal
 from firm import must, open_account
 from frame import run
 from operators import Network, carries, need, within
-from releases import on_released
+from releases import on_previous
 from restores import back_up_once, restore_site
 
 PAYMENTS = "/v1/accounts/main/payments"
@@ -21,7 +21,7 @@ PAYMENTS = "/v1/accounts/main/payments"
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     is_released = "--released" in sys.argv
-    with on_released(net, not is_released):
+    with on_previous(net, not is_released):
         a, b = net.line(2, hold="50 USD")
     net.main_hub.must("ledger", "deposit", b.invite, "500", "USD")
     shop, _ = open_account(b, "shop", ceiling="30")

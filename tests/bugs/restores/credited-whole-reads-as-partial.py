@@ -1,7 +1,7 @@
 """One site has a payer's node and a payee's. Their backups have 30 of a payment of 100 in pieces. It completes, and the site is lost.
 
 The payee's operator credits the total with `--lost`, as the guide says. The payer must not be told that only 30 arrived.
-With --unseen the payee's backup is from before the payment, and with --released the payer also runs 7ee4699c.
+With --unseen the payee's backup is from before the payment, and with --released the payer also runs the previous release.
 In the control the payee's node is not lost.
 """
 
@@ -12,7 +12,7 @@ from decimal import Decimal
 from firm import must, open_account
 from frame import run
 from operators import Network, carries, need, within
-from releases import on_released
+from releases import on_previous
 from restores import back_up_once, restore_site
 
 PAYMENTS = "/v1/accounts/main/payments"
@@ -20,7 +20,7 @@ PAYMENTS = "/v1/accounts/main/payments"
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     is_released = "--released" in sys.argv
-    with on_released(net, not is_released):
+    with on_previous(net, not is_released):
         a, b = net.line(2, hold="50 USD")
     net.main_hub.must("ledger", "deposit", b.invite, "500", "USD")
     shop, _ = open_account(b, "shop", ceiling="30")
@@ -47,7 +47,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         b.must("token", "reset")
         lift()
         b.must("deposit", "100", "USD", "--account", "shop", "--key", "lost-1", "--lost", id)
-    with on_released(net, not is_released):
+    with on_previous(net, not is_released):
         restore_site(a)
         a.must("token", "reset")
     need("the link", lambda: carries(a, b) and carries(b, a), 60)

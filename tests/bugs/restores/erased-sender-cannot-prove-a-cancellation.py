@@ -1,23 +1,20 @@
 """A sender erases the payee of a remittance that waits, and then cancels it. Its receiver's restore loses that.
 
-The sender runs 7ee4699c, which erases unasked. With --insist it runs this release. The control does not erase. Needs `cc`.
+The control does not erase. Needs `cc`.
 """
 
-import sys
 from datetime import UTC, datetime, timedelta
 
 from frame import run
 from operators import Clock, Network, need, within
-from releases import PAYMENTS, on_released, open_bureau, remittance
+from releases import PAYMENTS, open_bureau, remittance
 from restores import back_up_once, restore_site
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    insists = "--insist" in sys.argv
-    with on_released(net, insists):
-        a, b = net.line(2)
-        clocks = [Clock(a), Clock(b)]
-        a.restart()
+    a, b = net.line(2)
+    clocks = [Clock(a), Clock(b)]
+    a.restart()
     b.restart()
     funds, sent = a.balance(), a.insist("POST", PAYMENTS, remittance("k", open_bureau(b)))[1]
     need("its status", lambda: a.get(f"{PAYMENTS}/k").get("status"))
@@ -26,8 +23,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         clock.set_ahead(86_400)
     erase = ["erase", "--before", f"{datetime.now(UTC) + timedelta(days=1):%F}", "--yes"]
     if not control:
-        with on_released(net, insists):
-            a.must(*erase, *["--even-unclaimed"] * insists)
+        a.must(*erase, "--even-unclaimed")
     a.must("payment", "k", "--cancel")
     need("the money", lambda: a.balance() == funds)
     restore_site(b)

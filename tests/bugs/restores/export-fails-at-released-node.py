@@ -1,10 +1,10 @@
-"""This release's command exports a period from a node on 7ee4699c. In the control the node runs this release."""
+"""This release's command exports a period from a node on the previous release. In the control the node runs this release."""
 
 from frame import run
 from operators import Network
-from programs import FOURTH_RELEASE
+from programs import PREVIOUS_RELEASE
 
-RELEASED = FOURTH_RELEASE
+RELEASED = PREVIOUS_RELEASE
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:

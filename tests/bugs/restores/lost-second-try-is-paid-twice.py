@@ -1,13 +1,13 @@
 """A payroll's row fails, and its second try pays another node. A restore loses both, and the first file is run again.
 
-With --released both tries go to one receiver on 7ee4699c. In the control both go to one on this release.
+With --released both tries go to one receiver on the previous release. In the control both go to one on this release.
 """
 
 import sys
 
 from frame import run
 from operators import Network, Node, carries, need
-from releases import on_released, upgrade
+from releases import on_previous, upgrade
 from restores import back_up_once, restore_site
 
 
@@ -17,7 +17,7 @@ def payroll(to: Node) -> bytes:
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     is_released = "--released" in sys.argv and not control
-    with on_released(net, not is_released):
+    with on_previous(net, not is_released):
         b, a, c = net.line(3)
     if is_released:
         upgrade(a)
@@ -28,7 +28,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     b.stop()
     need("the link to close", lambda: not all(peer["up"] for peer in a.peers().values()), 60)
     a.pay_file(payroll(b), "--key", "may", "--timeout", "1")
-    with on_released(net, not is_released):
+    with on_previous(net, not is_released):
         b.start()
     need("a route", lambda: carries(a, b) and carries(a, c) and a.quote(b.address, "1"), 60)
     a.pay_file(payroll(second), "--key", "may", "--retry-failed")

@@ -1,4 +1,4 @@
-"""After the finish, a new outside payment goes by itself unless the hub shows `backup off`. The hub runs 7ee4699c."""
+"""After the finish, a new outside payment goes by itself unless the hub shows `backup off`. The hub runs the previous release."""
 
 import sys
 from typing import Any
@@ -6,7 +6,7 @@ from typing import Any
 from frame import run
 from operators import Hub, Network, need, within
 from outside import allow_loopback_pointers, wallet_behind_a_peer
-from programs import FOURTH_RELEASE
+from programs import PREVIOUS_RELEASE
 from restores import has_hub, restore_site
 from unbacked import PAYMENTS
 
@@ -15,7 +15,7 @@ def case(net: Network, _control: bool) -> tuple[bool, str]:
     newest, make_hub = net.binary, net.hub
 
     def released_hub(*args: Any, **options: Any) -> Hub:
-        net.binary = FOURTH_RELEASE
+        net.binary = PREVIOUS_RELEASE
         hub, net.binary = make_hub(*args, **options), newest
         return hub
 

@@ -1,4 +1,4 @@
-"""A node is restored while its hub, on release 7ee4699c, runs on a snapshot that nobody has shown to be old yet. Both have
+"""A node is restored while its hub, on the previous release, runs on a snapshot that nobody has shown to be old yet. Both have
 lost a payment to a wallet, which is first repeated after the node's finish.
 
 In the control the hub runs this release.
@@ -9,14 +9,14 @@ import time
 from frame import run
 from operators import Network, carries, link, need, within
 from outside import Wallet, allow_loopback_pointers, connect
-from programs import FOURTH_RELEASE
+from programs import PREVIOUS_RELEASE
 from restores import has_hub, restore, save, start_accepting_loss
 from unbacked import PAYMENTS, lost_window
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     newest = net.binary
-    hubs = newest if control else FOURTH_RELEASE
+    hubs = newest if control else PREVIOUS_RELEASE
 
     def at_hub(step) -> None:
         net.binary = hubs

@@ -13,6 +13,7 @@ from typing import Any
 from firm import must
 from frame import run
 from operators import Network, need
+from programs import PREVIOUS_RELEASE
 from releases import RELEASED
 from restores import back_up_once, restore_site
 
@@ -26,12 +27,15 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     newest, node = net.binary, net.node
 
     def node_of_its_release(name: str, *terms: Any, **more: Any) -> Any:
-        net.binary = RELEASED if IS_RELEASED and name == "receiver" else newest
-        made, net.binary = node(name, *terms, **more), newest
+        net.binary = {"receiver": RELEASED, "maker": PREVIOUS_RELEASE}.get(name, newest) if IS_RELEASED else newest
+        made = node(name, *terms, **more)
+        # Only a maker of the previous release talks to both ends, and it has yet to restart.
+        net.binary = PREVIOUS_RELEASE if IS_RELEASED else newest
         return made
 
     net.node = node_of_its_release  # type: ignore[method-assign]
     way = net.corridor("1000 USD", "1000 EUR", '{"EUR": "1"}')
+    net.binary = newest
     a, b = way.sender, way.receiver
     net.hubs[0].must("ledger", "deposit", a.invite, "2000", "USD")
     need("a budget", lambda: a.run("budget", "set", "1000", "USD").code == 0)

@@ -8,7 +8,7 @@ import time
 
 from late_capture import beside_old_peer
 from operators import Network, need, within
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE
 from wire import CONTROL, pay, run
 
 
@@ -19,7 +19,7 @@ def case(net: Network) -> tuple[bool, str, str]:
         peer.process.send_signal(signal.SIGSTOP)
         pay(node, order, 0)
         time.sleep(8)
-    new, net.binary = net.binary, THIRD_RELEASE
+    new, net.binary = net.binary, PREVIOUS_RELEASE
     peer.restart()
     net.binary = new
     need("the payment", lambda: pay(node, order, 1)["state"] == "complete", 40)

@@ -1,4 +1,4 @@
-"""A standby of 7ee4699c counts as ready behind an upgraded primary, takes over, and aborts at what that has written.
+"""A standby of the previous release counts as ready behind an upgraded primary, takes over, and aborts at what that has written.
 
 In the control the standby is upgraded too.
 """
@@ -6,14 +6,14 @@ In the control the standby is upgraded too.
 from frame import run
 from journal_rig import Site
 from operators import Network, link, need, within
-from releases import PAYMENTS, on_released, open_bureau, remittance
+from releases import PAYMENTS, on_previous, open_bureau, remittance
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
     hub = net.hub("york", "USD:2")
     b = net.node("b", hub, "1000 USD")
     to = open_bureau(b)
-    with on_released(net, control):
+    with on_previous(net, control):
         site = Site(net, hub, standbys=1).start()
     old, new = site.primary, site.standbys[0]
     hub.deposit(site.node, "1000 USD")

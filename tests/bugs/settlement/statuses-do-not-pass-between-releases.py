@@ -1,4 +1,4 @@
-"""No status of a remittance passes between this release and 7ee4699c, so a cancellation's outcome is never known.
+"""No status of a remittance passes between this release and the previous release, so a cancellation's outcome is never known.
 
 The receiver is upgraded, or with --sender the sender. With --restore the receiver is then restored, cannot read the
 sender's proof of the cancellation, and keeps it in doubt. The control runs the new program at both ends.
@@ -8,12 +8,12 @@ import sys
 
 from frame import run
 from operators import Network, need, within
-from releases import PAYMENTS, on_released, open_bureau, remittance, upgrade
+from releases import PAYMENTS, on_previous, open_bureau, remittance, upgrade
 from restores import back_up_once, restore_site
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    with on_released(net, control):
+    with on_previous(net, control):
         a, b = net.line(2)
     upgrade(upgraded := a if "--sender" in sys.argv else b)
     need("the start", upgraded.ready)

@@ -15,7 +15,7 @@ def lose_answer(node: Node, peer: Node, order: dict) -> None:
     for mirror in peer.mirrors:
         mirror.send_signal(signal.SIGSTOP)
     pay(node, order, 0)
-    time.sleep(7)
+    time.sleep(20)  # Longer than the extra time that a slow commit gets.
     for mirror in peer.mirrors:
         mirror.send_signal(signal.SIGCONT)
 

@@ -1,24 +1,22 @@
 """A node with 50 of its own, whose peer is of the last release and reaches the hub only with --control."""
 
-import signal
 import time
 from collections.abc import Callable
 from decimal import Decimal
 
 from journal_rig import Proxy
 from operators import HOST, Network, Node, SetupError, link, need
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE
 from wire import CONTROL, pay
 
 
 def beside_old_peer(net: Network) -> tuple[Node, Node, Proxy]:
     """The node, its peer, and the peer's line to the hub."""
-    new, net.binary = net.binary, THIRD_RELEASE
+    new, net.binary = net.binary, PREVIOUS_RELEASE
     hub = net.hub("york", "USD:2")
     peer, line = net.node("peer", hub, "1000 USD"), Proxy(net, hub.port)
-    peer.stop(signal.SIGTERM)
-    peer.edit_config(f"{HOST}:{hub.port}", f"{HOST}:{line.port}")
-    peer.start()
+    peer.replace_address(f"{HOST}:{hub.port}", f"{HOST}:{line.port}")
+    peer.restart()
     node = net.node("node", hub, "1000 USD")
     hub.must("ledger", "deposit", node.invite, "50", "USD")
     link(node, peer, "500 USD")

@@ -88,7 +88,9 @@ def node_that_repeats_no_withdrawal(hub: Hub, name: str, money: str) -> Node:
 def upgrade(node: Node) -> None:
     """Returns once the node has caught up with its hub."""
     node.stop(signal.SIGTERM)
-    node.start()
+    node.launch()
+    node.net.upgrade_others()
+    need(f"{node.name} to start", node.ready)
     need("the books", lambda: node.get("/v1/books")[0]["reconciled"])
 
 

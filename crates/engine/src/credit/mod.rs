@@ -37,7 +37,7 @@ use crate::books::{Books, Lane, LaneId, Shortfall};
 use crate::types::event::Event;
 
 /// How long earnings stay in a hold while the account has money enough.
-pub const CAPTURE_AFTER: Duration = Duration::from_secs(2);
+const CAPTURE_AFTER: Duration = Duration::from_secs(2);
 /// How long a small top-up waits. Each one wakes the peer.
 const TOP_UP_AFTER: Duration = Duration::from_secs(10);
 /// The first wait after the hub refuses a top-up. It doubles up to [`TOP_UP_AFTER`].
@@ -60,8 +60,6 @@ pub struct Credit {
     returned: Total,
     /// Of all the lanes, as last seen.
     uncaptured: Total,
-    /// A lane with something to capture has changed since the payers were last told.
-    has_untold: bool,
     due: Option<Time>,
     /// When even small top-ups go, and refused ones are tried again.
     top_up_all_at: Option<Time>,
@@ -103,7 +101,6 @@ impl Credit {
             repayments: Allocator::default(),
             returned: Total::ZERO,
             uncaptured: Total::ZERO,
-            has_untold: false,
             due: None,
             top_up_all_at: None,
             is_urgent: false,
@@ -142,10 +139,6 @@ impl Credit {
 
     pub fn is_short(&self) -> bool {
         self.short
-    }
-
-    pub fn has_untold(&self) -> bool {
-        self.has_untold
     }
 
     pub fn capital(&self) -> Option<Total> {
@@ -196,7 +189,6 @@ impl Credit {
 
         let counters = lane.counters();
         let uncaptured = lane.uncaptured() >= unit;
-        self.has_untold |= uncaptured;
         let releases = usage.to_release(lane) >= unit || counters.released > counters.hold_in.released;
         let collect_at = if (self.short && uncaptured) || (lane.limits.is_none() && !usage.postponed) {
             now

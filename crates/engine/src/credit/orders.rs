@@ -12,7 +12,7 @@ use tallow_wire::Time;
 
 use super::usage::{Decay, largest_packet};
 use super::{Credit, Row};
-use crate::books::{Books, Lane, LaneId};
+use crate::books::{Books, LaneId};
 use crate::types::event::Event;
 
 /// The money at the hub, and what payouts want of it. They and the lanes share it when it is short.
@@ -99,7 +99,6 @@ impl Credit {
         release_from: Time,
         orders: &mut Vec<Order>,
     ) {
-        self.foretell_captures(books);
         let (now, asset) = (cx.now.time, self.method.asset());
         for (&id, usage) in &mut self.lanes {
             let amount = usage.to_release(&books[id]).round_to(self.decimals, Round::Down);
@@ -119,25 +118,5 @@ impl Credit {
                 orders.push(Order::Release { payer, asset, total: counters.released });
             }
         }
-    }
-
-    /// Tells each payer what is about to be captured, or would be if the hub could be reached.
-    pub fn foretell_captures(&mut self, books: &mut Books) {
-        self.has_untold = false;
-        for id in self.lanes() {
-            if self.to_capture(&books[id]) > books[id].counters().hold_in.captured {
-                self.foretell_capture(books, id);
-            }
-        }
-    }
-
-    /// Even if nothing is due: a payer that has restarted could not tell when an old capture was made, nor that this node tells.
-    pub fn foretell_capture(&self, books: &mut Books, id: LaneId) {
-        let total = self.to_capture(&books[id]);
-        books.capturing.push((id, total));
-    }
-
-    fn to_capture(&self, lane: &Lane) -> Total {
-        lane.capturable().round_to(self.decimals, Round::Down)
     }
 }

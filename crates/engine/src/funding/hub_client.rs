@@ -26,7 +26,6 @@ use super::rollback::ForkSearch;
 use super::trail::Trail;
 use super::{OwnLine, Parts, Record, rollback};
 use crate::books::{Lane, LaneId, Shortfall};
-use crate::credit::CAPTURE_AFTER;
 use crate::store::HubProgress;
 use crate::store::Needs;
 use crate::types::event::Event;
@@ -86,8 +85,6 @@ pub struct HubClient {
     unchecked_mark: Option<(Mark, Option<Decisions>)>,
     /// The journal has yet to get it.
     has_new_mark: bool,
-    /// It is of a release that knows [`Order::MoveAgain`].
-    takes_repeats: bool,
     told_went_back: bool,
     exits_to_tell: u32,
     /// The count in the last batch that it has answered.
@@ -114,8 +111,6 @@ pub struct HubClient {
     has_listed_arrears: bool,
     promises: arrears::Promises,
     old_failures: old_failures::Search,
-    /// When payers were last told of captures that are overdue.
-    foretold_at: Time,
 }
 
 impl HubClient {
@@ -137,7 +132,6 @@ impl HubClient {
             fork: None,
             unchecked_mark: None,
             has_new_mark: false,
-            takes_repeats: false,
             told_went_back: false,
             exits_to_tell: 0,
             exits_kept: 0,
@@ -159,7 +153,6 @@ impl HubClient {
             has_listed_arrears: false,
             promises: Default::default(),
             old_failures: Default::default(),
-            foretold_at: Time(0),
         }
     }
 
@@ -207,7 +200,6 @@ impl HubClient {
             let decimals = self.decimals.as_ref().and_then(|decimals| decimals.get(&method.asset()));
             HubAccount::new(method, decimals.copied().unwrap_or(SCALE))
         });
-        account.outbox.again.is_known_to_hub = self.takes_repeats;
         work(account);
         self.due = earliest([self.due, account.credit.due()]);
         if account.credit.take_urgency() {
@@ -387,8 +379,9 @@ impl HubClient {
                 let round_trip = self.connection.as_ref().map(|connection| connection.round_trip);
                 parts.books.outages.note_round_trip(self.hub, round_trip.unwrap_or_default());
             }
-            (Request::Standing { .. }, Reply::Refused(Refusal::Unsupported)) => {
-                self.standing = Some(Standing::Sound)
+            (Request::Standing { .. }, Reply::Refused(Refusal::Unsupported))
+            | (Request::Subscribe { .. }, Reply::Subscribed(Subscription { is_proven: None, .. })) => {
+                return Err("it runs a release before 0.5, and must upgrade".into());
             }
             (Request::Subscribe { .. }, Reply::Subscribed(subscription)) => {
                 self.on_subscribed(cx, own, subscription, parts);
@@ -495,7 +488,6 @@ impl HubClient {
         if sequence < own_sequence {
             self.marked = 0;
         }
-        self.takes_repeats = subscription.is_proven.is_some();
         self.with_each_account(|_| {});
         for (asset, account) in &mut self.accounts {
             match subscription.decimals.get(asset) {
@@ -661,10 +653,6 @@ impl HubClient {
         if self.trail.awaits_store_until.take_if(|at| *at <= cx.now.time).is_some() {
             self.reconcile(cx, parts, |_| true);
         }
-        if self.next_foretelling_at().is_some_and(|at| at <= cx.now.time) {
-            self.foretold_at = cx.now.time;
-            self.accounts.values_mut().for_each(|account| account.credit.foretell_captures(parts.books));
-        }
         self.accounts.values_mut().for_each(HubAccount::tell_loss);
         if let Some(connection) = &mut self.connection {
             connection.end_round(cx);
@@ -679,7 +667,6 @@ impl HubClient {
             self.deposits.searches_history().then_some(self.deposits.next_request),
             self.next_arrears_at(),
             self.next_search_at(),
-            self.next_foretelling_at(),
             self.connection.as_ref().and_then(HubConnection::deadline),
         ])
     }
@@ -695,12 +682,6 @@ impl HubClient {
         earliest([pressing, batch, self.is_unmarked.then_some(self.next_mark)])
             .filter(|_| self.may_ask(Channel::Orders))
             .map(|at| at.max(self.next_request))
-    }
-
-    /// A payer that hears its hub clears its doubts if it sees no capture, so it must hear of one that is held up.
-    fn next_foretelling_at(&self) -> Option<Time> {
-        let due = self.due.filter(|_| self.accounts.values().any(|account| account.credit.has_untold()));
-        due.map(|due| due.max(self.next_batch).max(self.foretold_at) + CAPTURE_AFTER)
     }
 
     fn next_reading_at(&self) -> Option<Time> {

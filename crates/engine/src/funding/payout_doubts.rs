@@ -136,11 +136,6 @@ impl Funding {
         if !self.client(method.hub()).is_current() {
             return Err(Refusal::Busy("the hub is down, or its statement is still being read"));
         }
-        if payout.to.is_none() && !self.account(method).is_some_and(|it| it.outbox.again.is_known_to_hub) {
-            return Err(Refusal::Invalid(
-                "until it is upgraded, the hub would list this withdrawal as new, though it may have been paid".into(),
-            ));
-        }
         if self.own_money(parts.books, parts.accounts, method) < amount {
             return Err(Refusal::Invalid(format!("the node no longer has {amount} {method} of equity")));
         }

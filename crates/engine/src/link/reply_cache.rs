@@ -7,32 +7,22 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use tallow_journal::Position;
-use tallow_wire::Time;
 
 use crate::frame::BundleId;
 use crate::store::KeptAnswer;
 
-/// A peer without `Open` leaves some unforgotten. They are kept until it sends money this much later.
-pub(crate) const KEEP: Duration = Duration::from_secs(20);
 /// Over this, the peer's Prepares get T05.
 const MAX_BYTES: usize = 8 << 20;
 const BYTES_PER_ENTRY: usize = 96;
 
 #[derive(Debug, Default)]
 pub(crate) struct ReplyCache {
-    answers: HashMap<BundleId, Entry>,
+    answers: HashMap<BundleId, Rc<[u8]>>,
     bytes: usize,
     /// Dropped since the last was kept, and so still kept as far as the journal knows.
     dropped: Vec<BundleId>,
-}
-
-#[derive(Debug)]
-struct Entry {
-    frame: Rc<[u8]>,
-    since: Time,
 }
 
 impl ReplyCache {
@@ -42,28 +32,22 @@ impl ReplyCache {
         &mut self,
         id: BundleId,
         frame: &Rc<[u8]>,
-        now: Time,
         journal: impl FnOnce(KeptAnswer<'_>) -> Position,
     ) -> Position {
         let durable_at = journal(KeptAnswer { id, frame, dropped: Cow::Borrowed(&self.dropped) });
         self.dropped.clear();
-        self.put(id, Entry { frame: frame.clone(), since: now });
+        self.put(id, frame.clone());
         durable_at
     }
 
     pub fn replay(&mut self, KeptAnswer { id, frame, dropped }: KeptAnswer<'_>) {
         dropped.iter().for_each(|id| _ = self.remove(*id));
-        self.put(id, Entry { frame: frame.into(), since: Time(0) });
-    }
-
-    /// What was replayed is kept as if it were new, since no clock says how long the node was down.
-    pub fn start(&mut self, now: Time) {
-        self.answers.values_mut().for_each(|entry| entry.since = now);
+        self.put(id, frame.into());
     }
 
     /// It may not be durable yet.
     pub fn get(&self, id: BundleId) -> Option<&Rc<[u8]>> {
-        self.answers.get(&id).map(|entry| &entry.frame)
+        self.answers.get(&id)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -77,16 +61,8 @@ impl ReplyCache {
     }
 
     pub fn keep_only(&mut self, is_wanted: impl Fn(BundleId) -> bool) {
-        self.drop_if(|id, _| !is_wanted(id));
-    }
-
-    pub fn sweep(&mut self, now: Time) {
-        self.drop_if(|_, entry| entry.since + KEEP <= now);
-    }
-
-    fn drop_if(&mut self, is_spent: impl Fn(BundleId, &Entry) -> bool) {
-        for (id, entry) in self.answers.extract_if(|id, entry| is_spent(*id, entry)) {
-            self.bytes -= entry.frame.len() + BYTES_PER_ENTRY;
+        for (id, frame) in self.answers.extract_if(|id, _| !is_wanted(*id)) {
+            self.bytes -= frame.len() + BYTES_PER_ENTRY;
             self.dropped.push(id);
         }
         self.dropped.sort_unstable();
@@ -97,14 +73,14 @@ impl ReplyCache {
         self.answers.shrink_to_fit();
     }
 
-    fn put(&mut self, id: BundleId, entry: Entry) {
+    fn put(&mut self, id: BundleId, frame: Rc<[u8]>) {
         self.remove(id);
-        self.bytes += entry.frame.len() + BYTES_PER_ENTRY;
-        self.answers.insert(id, entry);
+        self.bytes += frame.len() + BYTES_PER_ENTRY;
+        self.answers.insert(id, frame);
     }
 
     fn remove(&mut self, id: BundleId) -> bool {
-        self.answers.remove(&id).inspect(|entry| self.bytes -= entry.frame.len() + BYTES_PER_ENTRY).is_some()
+        self.answers.remove(&id).inspect(|frame| self.bytes -= frame.len() + BYTES_PER_ENTRY).is_some()
     }
 
     pub fn is_full(&self) -> bool {
@@ -120,10 +96,6 @@ impl ReplyCache {
     pub fn iter(&self) -> impl Iterator<Item = KeptAnswer<'_>> {
         let mut entries: Vec<_> = self.answers.iter().collect();
         entries.sort_unstable_by_key(|(id, _)| **id);
-        entries.into_iter().map(|(id, entry)| KeptAnswer {
-            id: *id,
-            frame: &entry.frame,
-            dropped: Cow::default(),
-        })
+        entries.into_iter().map(|(id, frame)| KeptAnswer { id: *id, frame, dropped: Cow::default() })
     }
 }

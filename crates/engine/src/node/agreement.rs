@@ -10,7 +10,7 @@ use tallow_wire::{Conn, PublicKey, encode};
 
 use crate::frame::{Features, Frame};
 use crate::gate::Held;
-use crate::link::{LinkId, Release};
+use crate::link::LinkId;
 use crate::node::Node;
 use crate::settings::Change;
 
@@ -18,12 +18,8 @@ use crate::settings::Change;
 const MAX_HEARD: usize = 256;
 
 impl Node {
-    /// The peer funds on this word, so it waits for the disk. One of the previous release also counts its holds as its own
-    /// money again, so it first hears what will be captured of them.
+    /// The peer funds on this word, so it waits for the disk.
     pub(super) fn state_lanes(&mut self, cx: &mut Context<'_>, link: LinkId) {
-        for (_, id) in self.links[link].lanes.clone() {
-            self.with_funding(cx, |funding, _, parts| funding.foretell_capture(parts.books, id));
-        }
         let open = self.links[link].lanes.iter().filter(|(_, id)| self.books[*id].limits.is_some());
         let lanes = open.filter_map(|(method, _)| Some((*method, self.hub_key(*method)?))).collect();
         self.gate.hold(cx.journal.flush(), Held::Frame(link, encode(&Frame::Lanes(lanes)).into()));
@@ -47,12 +43,9 @@ impl Node {
     pub(super) fn answer_inquiry(&mut self, cx: &mut Context<'_>, link: LinkId, method: Method) {
         let lane = self.links[link].lane(method);
         let Some(id) = lane.filter(|id| self.gate.has_passed(self.books[*id].answered_at)) else { return };
-        self.with_funding(cx, |funding, _, parts| funding.foretell_capture(parts.books, id));
         self.books[id].answered_at = cx.journal.flush();
-        if self.links[link].has_open() {
-            let total = encode(&Frame::Capturing(method, self.books[id].capturable()));
-            self.gate.hold(self.books[id].answered_at, Held::Frame(link, total.into()));
-        }
+        let total = encode(&Frame::Capturing(method, self.books[id].capturable()));
+        self.gate.hold(self.books[id].answered_at, Held::Frame(link, total.into()));
         self.gate.hold(self.books[id].answered_at, Held::Frame(link, encode(&Frame::Told(method)).into()));
     }
 
@@ -66,26 +59,6 @@ impl Node {
         if let Some(lane) = self.links[link].lane(method) {
             self.switch.old_doubts.hear_total(&self.books, lane, total);
         }
-        if self.links[link].release == Release::Untold {
-            self.links[link].release = Release::Previous;
-        }
-    }
-
-    /// The previous release tells of a capture before it lists a lane. One that does neither that nor says `Hello` is older.
-    pub(super) fn check_release(&mut self, cx: &mut Context<'_>, link: LinkId, has_lanes: bool) -> bool {
-        let link = &mut self.links[link];
-        if link.release != Release::Untold {
-            return true;
-        }
-        if !has_lanes {
-            link.release = Release::Previous;
-            return true;
-        }
-        if !std::mem::replace(&mut link.warned_of_release, true) {
-            tracing::warn!(peer = %link.key, "refused a peer that runs release 4724764: it must upgrade to 0873548 or later");
-        }
-        link.close(cx);
-        false
     }
 
     pub(super) fn hear_lanes(&mut self, link: LinkId, lanes: Vec<(Method, PublicKey)>) {

@@ -7,7 +7,7 @@ use tallow_wire::{Conn, Malformed};
 
 use super::Node;
 use crate::books::LaneId;
-use crate::frame::{Bundle, BundleId, Open, Proof, Rejection, Timing};
+use crate::frame::{Bundle, BundleId, Open, Proof, Rejection};
 use crate::link::LinkId;
 use crate::payments::{Host, Payments};
 use crate::switch::{Delivery, Memory, Parts, Switch};
@@ -28,20 +28,10 @@ impl Node {
         self.with_payments(|_, host| act(host.switch, &mut host.parts))
     }
 
-    pub(super) fn on_prepare(
-        &mut self,
-        cx: &mut Context<'_>,
-        from: (LinkId, Conn),
-        bundle: Bundle<'_>,
-    ) -> Result<(), Malformed> {
-        if bundle.timing == Timing::Resent {
-            let (question, memory) = ((bundle.id, bundle.deadline), self.memory(from.0));
-            return self.with_switch(|switch, parts| switch.on_repeat(cx, parts, from, question, memory));
-        }
+    pub(super) fn on_prepare(&mut self, cx: &mut Context<'_>, from: (LinkId, Conn), bundle: Bundle<'_>) {
         if let Some(delivery) = self.with_switch(|switch, parts| switch.on_prepare(cx, parts, from, bundle)) {
             self.deliver(cx, &delivery);
         }
-        Ok(())
     }
 
     pub(super) fn on_answer(

@@ -10,7 +10,7 @@ use tallow_wire::{Conn, Malformed, Time, encode};
 
 use super::flights::State;
 use super::marks::unmarked;
-use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Switch, previous};
+use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Switch};
 use crate::frame::{BundleId, Features, Frame, Open, Rejection, Wait, Worth};
 use crate::gate::Held;
 use crate::link::{LinkId, not_keeping_up};
@@ -43,7 +43,6 @@ impl Switch {
         for id in self.flights.ids(|flight| flight.awaits(link)) {
             let flight = self.flights.get_mut(id).expect("it was just found");
             flight.was_cut_off = true;
-            flight.question.iter_mut().for_each(|question| question.was_asked = true);
             // The peer keeps no answer to a bundle of nothing, and its sender loses nothing by sending another.
             if let Some(flight) = self.flights.remove_if(id, |flight| !flight.has_money()) {
                 let rejection = self.counted(cut_off());
@@ -61,10 +60,7 @@ impl Switch {
         link: LinkId,
         memory: Memory,
     ) {
-        if parts.links[link].has_open()
-            && parts.links[link].conn().is_some()
-            && !parts.links[link].asking().was_told_all
-        {
+        if parts.links[link].conn().is_some() && !parts.links[link].asking().was_told_all {
             self.ask(cx, parts, link, memory);
         }
     }
@@ -76,30 +72,25 @@ impl Switch {
         let Some(conn) = link.conn() else { return };
         let ids = self.flights.ids(|flight| flight.is_bound_for(id) && flight.has_money());
         let flights = ids.iter().map(|id| (*id, self.flights.get(*id).expect("it was just found")));
-        let frames: Vec<_> = if link.has_open() {
-            let on_peer_clock = |until| link.on_peer_clock(until).expect("the link is open");
-            let wait = |flight: &Flight| match flight.waits_until(now) {
-                _ if flight.is_unmarked() && link.has(Features::MARKS) => Wait::Unmarked,
-                until => until.map(on_peer_clock).map_or(Wait::Overdue, Wait::Until),
-            };
-            let dues = self
-                .dues_on(parts.books, link)
-                .map(|id| (id, Wait::Until(on_peer_clock(now + LONGEST_EXPIRY))));
-            let mut pages = Vec::from_iter(flights.map(|(id, flight)| (id, wait(flight))).chain(dues))
-                .chunks(IDS_PER_PAGE)
-                .map(|page| Open { flights: page.to_vec(), is_last: false })
-                .collect::<Vec<_>>();
-            // The books that replace old ones may need the other answers.
-            if memory != Memory::MayBeOld {
-                pages.push(Open { flights: Vec::new(), is_last: true });
-            }
-            pages.into_iter().map(|page| encode(&Frame::Open(page))).collect()
-        } else {
-            flights.filter_map(|(_, flight)| flight.repeat()).collect()
+        let on_peer_clock = |until| link.on_peer_clock(until).expect("the link is open");
+        let wait = |flight: &Flight| match flight.waits_until(now) {
+            _ if flight.is_unmarked() && link.has(Features::MARKS) => Wait::Unmarked,
+            until => until.map(on_peer_clock).map_or(Wait::Overdue, Wait::Until),
         };
+        let dues =
+            self.dues_on(parts.books, link).map(|id| (id, Wait::Until(on_peer_clock(now + LONGEST_EXPIRY))));
+        let mut pages = Vec::from_iter(flights.map(|(id, flight)| (id, wait(flight))).chain(dues))
+            .chunks(IDS_PER_PAGE)
+            .map(|page| Open { flights: page.to_vec(), is_last: false })
+            .collect::<Vec<_>>();
+        // The books that replace old ones may need the other answers.
+        if memory != Memory::MayBeOld {
+            pages.push(Open { flights: Vec::new(), is_last: true });
+        }
+        let frames = pages.into_iter().map(|page| encode(&Frame::Open(page)));
         let barrier = cx.journal.read_barrier();
         parts.links[id].asking().was_told_all = memory != Memory::MayBeOld;
-        frames.into_iter().for_each(|frame| parts.gate.hold(barrier, Held::Question(id, conn, frame.into())));
+        frames.for_each(|frame| parts.gate.hold(barrier, Held::Question(id, conn, frame.into())));
         if memory != Memory::MayBeOld {
             parts.gate.hold(barrier, Held::LastPage(id, conn));
         }
@@ -119,14 +110,9 @@ impl Switch {
             };
             let link = &parts.links[id];
             let Some(conn) = link.conn().filter(|_| link.is_alive()) else { continue };
-            let frames: Vec<_> = if link.has_open() {
-                let pages =
-                    ids.chunks(IDS_PER_PAGE).map(|page| page.iter().map(|id| (*id, Wait::Overdue)).collect());
-                pages.map(|flights| encode(&Frame::Open(Open { flights, is_last: false }))).collect()
-            } else {
-                ids.iter().filter_map(|id| self.flights.get(*id)?.repeat()).collect()
-            };
-            for frame in frames {
+            for page in ids.chunks(IDS_PER_PAGE) {
+                let flights = page.iter().map(|id| (*id, Wait::Overdue)).collect();
+                let frame = encode(&Frame::Open(Open { flights, is_last: false }));
                 parts.gate.hold(cx.journal.read_barrier(), Held::Question(id, conn, frame.into()));
             }
         }
@@ -179,21 +165,6 @@ impl Switch {
         !self.flights.ids(|flight| flight.is_bound_for(link) && flight.is_of_last_run()).is_empty()
     }
 
-    /// The previous release asks by sending a Prepare again.
-    pub(crate) fn on_repeat(
-        &mut self,
-        cx: &mut Context<'_>,
-        parts: &mut Parts<'_>,
-        (link, conn): (LinkId, Conn),
-        (id, deadline): (BundleId, Time),
-        memory: Memory,
-    ) -> Result<(), Malformed> {
-        let (barrier, wait) = (cx.journal.read_barrier(), previous::wait_of(deadline, cx.now.time));
-        parts.links[link].asking().admit(parts.gate, barrier, 1)?;
-        self.answer_for(cx, parts, (link, conn), (id, wait), (barrier, memory));
-        Ok(())
-    }
-
     /// Returns whether the node knows the id.
     fn answer_for(
         &mut self,
@@ -222,12 +193,9 @@ impl Switch {
         });
         // The peer may ask again when the node no longer doubts its books.
         if let (Memory::Lost, false, link) = (memory, is_known, &mut parts.links[link])
-            && link.has_open()
             && !link.replies.is_full()
         {
-            link.replies.insert(id, &frame, cx.now.time, |kept| {
-                Record::Kept(link.key, kept).append(cx, Urgency::Now)
-            });
+            link.replies.insert(id, &frame, |kept| Record::Kept(link.key, kept).append(cx, Urgency::Now));
             is_known = true;
         }
         let worth = match Frame::read(&frame) {

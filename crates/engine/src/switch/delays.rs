@@ -13,7 +13,7 @@ use tallow_wire::{NodeId, Time};
 use super::flights::State;
 use super::forward::ahead_of;
 use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Switch};
-use crate::frame::{BundleId, Features, Frame, Grant};
+use crate::frame::{BundleId, Frame, Grant};
 use crate::link::{LinkId, Links};
 use crate::types::address::{Address, PAYMENT_MARK};
 use crate::types::upstream::Upstream;
@@ -85,7 +85,7 @@ impl Switch {
             let Some(mut flight) = self.flights.remove_if(id, |it| it.awaits(link)) else { return false };
             // The timer may not have fired yet, after a pause.
             self.prolong(now, parts, &mut flight);
-            let is_open = flight.is_waiting(now) && flight.has_patient_source(parts.links);
+            let is_open = flight.is_waiting(now) && flight.has_patient_source();
             if is_open && flight.delay == Delay::None {
                 self.seek_time(now, parts.links, &mut flight);
             }
@@ -101,7 +101,7 @@ impl Switch {
         if (stood_still || links[link].is_silent())
             && matches!(flight.state, State::Flying)
             && flight.delay == Delay::None
-            && flight.has_patient_source(links)
+            && flight.has_patient_source()
         {
             self.seek_time(now, links, flight);
         }
@@ -127,7 +127,7 @@ impl Switch {
         for (id, flight) in ids.into_iter().filter_map(|id| Some((id, self.flights.get(id)?))) {
             let Downstream::Peer { link, .. } = flight.downstream else { continue };
             let link = &links[link];
-            let is_told = link.has(Features::DELAYS) && flight.is_waiting(cx.now.time);
+            let is_told = flight.is_waiting(cx.now.time);
             let Some(deadline) = link.on_peer_clock(flight.deadline).filter(|_| is_told) else { continue };
             if let Delay::Granted(extra) = flight.delay {
                 let extra_ms = extra.as_millis() as u16;
@@ -150,7 +150,7 @@ impl Switch {
         link: LinkId,
         named: impl Iterator<Item = BundleId>,
     ) {
-        if parts.links[link].has(Features::DELAYS) {
+        if parts.links[link].conn().is_some() {
             let flight = |source| self.flights.get(self.forwards_as(link, source)?);
             let ids = named.filter(|id| flight(*id).is_some_and(Flight::wants_time)).collect();
             let asked = Words::from([(parts.links[link].node, ids)]);
@@ -223,13 +223,8 @@ impl Flight {
 
     /// Only a payment between Tallow nodes has an expiry that can move. No destination is stored, but after a start
     /// the node already allows for the longest expiry.
-    fn has_patient_source(&self, links: &Links) -> bool {
-        let can_wait = match self.passage.upstream {
-            // One that is away is asked when it is back.
-            Upstream::Peer { link, .. } => links[link].has(Features::DELAYS) || links[link].conn().is_none(),
-            Upstream::Payment { .. } => true,
-            Upstream::Client { .. } => false,
-        };
+    fn has_patient_source(&self) -> bool {
+        let can_wait = !matches!(self.passage.upstream, Upstream::Client { .. });
         let is_payment = |to| Address::split(to).is_some_and(|(_, rest)| rest.starts_with(PAYMENT_MARK));
         can_wait && self.has_money() && (self.is_of_last_run() || is_payment(self.bundle().destination))
     }

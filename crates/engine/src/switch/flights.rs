@@ -12,7 +12,6 @@ use tallow_wire::{Conn, NodeId, Time, decode};
 
 use super::conditions::Fingerprint;
 use super::delays::Delay;
-use super::previous::{Question, bundle_in};
 use super::{Downstream, Passage};
 use crate::containers::timers::{LazyTimers, Timer};
 use crate::frame::{Bundle, BundleId, Frame, Proof, Tail};
@@ -59,8 +58,8 @@ pub(super) struct Flight {
     /// A customer's ILP packet, of which only the next hop can say whether it arrived.
     pub is_packet: bool,
     pub conditions: Fingerprint,
-    /// Only if it left for a peer that has no `Open`.
-    pub question: Option<Box<Question>>,
+    /// What an earlier release stored of a flight to a peer that could forget it, and whose Reject so proves nothing.
+    pub old_question: Option<Box<[u8]>>,
     /// The id under which a client was given it.
     pub delivery: Option<BundleId>,
     /// The outgoing Prepare. A flight from before a start has none.
@@ -69,6 +68,13 @@ pub(super) struct Flight {
     pub path: Option<Path>,
     /// The receiver of its payment, once that no longer waits for it.
     pub overtaken: Option<NodeId>,
+}
+
+pub(super) fn bundle_in(prepare: &[u8]) -> Bundle<'_> {
+    match tallow_wire::decode(prepare) {
+        Ok(Frame::Prepare(bundle)) => bundle,
+        _ => unreachable!("this node encoded the Prepare"),
+    }
 }
 
 impl Flight {
@@ -91,7 +97,7 @@ impl Flight {
             delay: Delay::None,
             is_packet: false,
             conditions,
-            question: None,
+            old_question: None,
             delivery: None,
             frame: Vec::new(),
             path: None,

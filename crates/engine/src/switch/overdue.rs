@@ -13,7 +13,6 @@ use super::answer::expired;
 use super::asking::ASK_AGAIN_AFTER;
 use super::flights::State;
 use super::marks::unmarked;
-use super::previous::shorten;
 use super::{Downstream, Flight, LONGEST_EXPIRY, MARGIN, Parts, Switch};
 use crate::books::{Books, LaneId, Load};
 use crate::containers::timers::DUE_PER_ROUND;
@@ -140,7 +139,6 @@ impl Switch {
         id: BundleId,
         mut flight: Flight,
     ) {
-        flight.question.iter_mut().for_each(|question| shorten(&mut question.prepare));
         // A peer that has been told R00 never pays, so nothing is exchanged. A customer pays for a late Fulfill.
         let is_relayed = matches!(flight.passage.upstream, Upstream::Peer { .. });
         flight.passage.fill.take_if(|_| is_relayed).into_iter().for_each(|fill| parts.prices.cancel(fill));

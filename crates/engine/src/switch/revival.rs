@@ -9,7 +9,6 @@ use super::conditions::Fingerprint;
 use super::delays::Delay;
 use super::flights::State;
 use super::overdue::PATIENCE;
-use super::previous::{Question, shorten};
 use super::{Downstream, Flight, LONGEST_EXPIRY, Parts, Passage, Switch};
 use crate::books::{Books, LaneId};
 use crate::frame::BundleId;
@@ -41,7 +40,7 @@ impl Flight {
             conditions: self.conditions.0,
             life_ms: self.life.as_millis() as u32,
             is_packet: self.is_packet,
-            question: self.question.as_ref().map(|question| question.prepare.clone()),
+            question: self.old_question.as_deref().map(Vec::from),
         }
     }
 
@@ -83,7 +82,6 @@ impl Switch {
                 (flight.is_overdue, flight.overtaken) = (true, None);
                 let is_relayed = matches!(flight.departure.source, Source::Peer { .. });
                 flight.departure.fill.take_if(|_| is_relayed);
-                flight.departure.question.iter_mut().for_each(shorten);
             }
             FlightRecord::Overtaken(id, receiver) => {
                 self.replayed.get_mut(&id).expect("it has left").overtaken = Some(receiver)
@@ -156,7 +154,7 @@ impl Switch {
                 life: Duration::from_millis(departure.life_ms.into()),
                 is_packet,
                 overtaken,
-                question: departure.question.map(|prepare| Question { prepare, was_asked: true }.into()),
+                old_question: departure.question.map(Vec::into_boxed_slice),
                 ..Flight::new(passage, downstream, (now, now + wait), Fingerprint(departure.conditions))
             };
             if overtaken.is_some() {

@@ -54,7 +54,6 @@ pub struct Client {
     /// As of the last look.
     pub presence: Presence,
     pub condition: Condition,
-    features: Features,
     /// The token of a test write, and its block.
     trial: Option<(u64, u64)>,
     /// Of the log that it would bring if it started.
@@ -102,7 +101,7 @@ impl Client {
     pub fn new(key: PublicKey, conn: Conn, machine: Option<MachineId>) -> Self {
         let (report_due, epoch, token, ping, reads, refusal) = Default::default();
         let (presence, role, channel) = (Presence::default(), Role::default(), Channel::new(conn));
-        let (has_advanced, reported, secret, via, features, trial) = Default::default();
+        let (has_advanced, reported, secret, via, trial) = Default::default();
         Self {
             key,
             report_due,
@@ -118,7 +117,6 @@ impl Client {
             via,
             presence,
             condition: Condition { machine, ..Condition::default() },
-            features,
             trial,
             start_bytes: None,
             role,
@@ -153,10 +151,6 @@ impl Client {
         matches!(self.role, Role::Standby(until) if liveness.clock < until)
     }
 
-    pub fn is_of_earlier_release(&self) -> bool {
-        !self.features.has_clocks()
-    }
-
     /// Whether it has claimed the latest epoch.
     pub fn holds_journal(&self, store: &Store) -> bool {
         self.epoch == Some(self.promised(store))
@@ -171,7 +165,6 @@ impl Client {
     pub fn warn_of_silence(&mut self) -> bool {
         let warns = self.is_primary()
             && self.secret.is_some()
-            && self.features.has_carried_beats()
             && !self.channel.is_blocked()
             && !std::mem::replace(&mut self.is_warned, true);
         if warns {
@@ -200,7 +193,8 @@ impl Client {
         let promised = self.promised(store);
         match request {
             Request::Ask { token, features } => {
-                (self.token, self.features, self.report_due) = (token, features.check()?, true)
+                features.check()?;
+                (self.token, self.report_due) = (token, true)
             }
             Request::TryDisk { token, log_bytes } => {
                 (self.trial, self.start_bytes) = (Some((token, store.try_disk(self.key))), Some(log_bytes))
@@ -376,8 +370,6 @@ impl Client {
             let replica = store.change(self.key);
             replica.extend(tail);
             replica.is_witness = true;
-            // Such a run tells no time, so a count from before it would fall behind.
-            replica.clock = replica.clock.filter(|_| self.features.has_clocks());
         }
         Ok(())
     }
@@ -480,10 +472,7 @@ impl Client {
                 });
                 let (condition, time) = (self.condition, replica.and_then(|it| Some(it.clock?.read(uptime))));
                 let report = Report { token, claimed, durable, features: Features::OWN, presence, condition };
-                self.channel.queue(&match self.features.has_clocks() {
-                    true => Reply::Timed(report, condition, time, condition.machine),
-                    false => Reply::Checkup(report, condition, [0; 5]),
-                });
+                self.channel.queue(&Reply::Timed(report, condition, time, condition.machine));
             }
             if let Some(read) = self.reads.pop_front() {
                 self.serve(io, store, read);

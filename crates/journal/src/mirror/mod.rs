@@ -173,9 +173,7 @@ impl Mirror {
     /// Tells a journal's instances what has changed about the others.
     fn note_presence(&mut self, key: PublicKey) {
         let warm = self.clients.range(key.instances()).filter(|(_, it)| it.is_warm_standby(&self.liveness));
-        let warm_standbys = warm.clone().count() as u8;
-        // One of an earlier release cannot read what this one writes, and does not notice.
-        let warm_and_current = warm.filter(|(_, it)| !it.is_of_earlier_release()).count() as u8;
+        let warm_standbys = warm.count() as u8;
         let is_vacant = self.liveness.is_vacant(key);
         let serves = |client: &Client| {
             self.store.as_ref().is_some_and(|store| client.is_primary() && client.holds_journal(store))
@@ -186,7 +184,6 @@ impl Mirror {
         let is_long = log_bytes >= FOLLOWED_LOG * self.sizes.log_bytes;
         let is_full = self.clients.range(key.instances()).any(|(_, client)| client.is_refused());
         for (name, client) in self.clients.range_mut(key.instances()) {
-            let warm_standbys = if client.is_of_earlier_release() { warm_standbys } else { warm_and_current };
             let presence = Presence { is_vacant, is_served, warm_standbys, is_long };
             if (client.presence, client.condition.is_full) != (presence, is_full) || client.report_waits {
                 (client.presence, client.condition.is_full) = (presence, is_full);

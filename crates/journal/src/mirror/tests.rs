@@ -78,16 +78,9 @@ fn a_mirror_ignores_the_messages_and_fields_of_a_newer_client() {
     let checkup = vec![2, 0, 7, 7, 0, 0, 0, 0, 0, 0, 39, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
     assert_eq!(std::mem::take(&mut net.sent), [(conn, checkup)], "an empty report with that token");
 
-    // Release 0873548 gets the report that it knows.
+    // One that lacks a feature is refused.
     let io = &mut Io { now, net: &mut net, disk: &mut disk };
     mirror.on_net(io, NetEvent::Frame(conn, &[2, 0, 0, 8, 1]));
-    mirror.end_round(io);
-    let checkup = vec![2, 0, 6, 8, 0, 0, 0, 0, 0, 0, 39, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-    assert_eq!(net.sent, [(conn, checkup)]);
-
-    // Release 4724764 names no features, and is refused.
-    let io = &mut Io { now, net: &mut net, disk: &mut disk };
-    mirror.on_net(io, NetEvent::Frame(conn, &[2, 0, 0, 9, 0]));
     assert_eq!(net.closed, [conn]);
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_wire::{Now, Time, WallTime};
 
-use super::mirrors::Link;
 use super::offsite::Offsite;
 use super::roster::Roster;
 use super::startup::Stage;
@@ -346,23 +345,6 @@ impl<M: Machine> Process<M> {
     pub fn retain(&mut self, days: Option<u32>) -> Result<(), String> {
         if days.is_some() && self.live.as_ref().is_some_and(|live| live.copies.backup.is_none()) {
             return Err("old history can move only to a backup's store: run `tallow backup set` first".into());
-        }
-        // One of release 0873548 could never be refilled.
-        let is_unfit = |link: &&Link| {
-            !link
-                .connection
-                .as_ref()
-                .and_then(|it| it.report)
-                .is_some_and(|report| report.features.has_floors())
-        };
-        let begins = days.is_some() && self.retention().days.is_none();
-        let live = self.live.as_ref().filter(|live| begins && matches!(live.stage, Stage::Ready(_)));
-        if let Some(Link { endpoint, .. }) = live.and_then(|live| live.copies.mirrors.voters().find(is_unfit))
-        {
-            return Err(format!(
-                "mirror {} is down, or of an earlier release: start it on this one first",
-                endpoint.key
-            ));
         }
         self.amend_roster(|roster| roster.retention.days = days)
     }

@@ -221,9 +221,8 @@ impl Connection {
     /// A gateway makes one write of all its machine's heartbeats. The first goes on the connection, and so do those to a
     /// far mirror, whose [`Reply::Unheard`] could come too late.
     pub fn beat(&mut self, now: Time, net: &mut dyn Network, gateway: Option<(Conn, Clock)>) {
-        let may_be_carried = self.beat_at.replace(now).is_some()
-            && self.pace.distance().is_zero()
-            && self.report.is_some_and(|report| report.features.has_carried_beats());
+        let may_be_carried =
+            self.beat_at.replace(now).is_some() && self.pace.distance().is_zero() && self.report.is_some();
         if let Some(((gateway, clock), log)) = gateway.zip(self.durable_log()).filter(|_| may_be_carried)
             && let Some(detour) = &mut self.detour
             && detour.carry_heartbeat((now, clock.read(now)), net, (gateway, self.mirror), log.tip)
@@ -315,11 +314,9 @@ impl Connection {
         (self.heard_at, self.quiet_since, self.prodded_at) = (now, now, None);
         match self.channel.receive(frame, |length| length <= MAX_REPLY_BYTES)? {
             None | Some(Reply::Unknown) => {}
-            Some(Reply::Bare(report)) => drop(report.features.check()?),
-            Some(Reply::Checkup(report, condition, _)) => {
-                self.on_report(Report { condition, ..report }, epoch)
-            }
+            Some(Reply::Bare | Reply::Checkup) => return Err(Features::too_old()),
             Some(Reply::Timed(report, condition, time, machine)) => {
+                report.features.check()?;
                 self.clock = time.map(|time| Clock::set(time, now));
                 self.on_report(Report { condition: Condition { machine, ..condition }, ..report }, epoch)
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tallow_engine::frame::{BundleId, Frame, Open, Rejection, Wait};
+use tallow_engine::frame::{Bundle, BundleId, Frame, Open, Rejection, Timing, Wait};
 use tallow_ilp::Code;
 use tallow_wire::{Conn, NetEvent, PublicKey, Time, decode, encode};
 
@@ -68,22 +68,17 @@ impl Layer for Asker {
     fn inbound(&mut self, wire: &mut Wire<'_>, event: NetEvent<'_>) -> Verdict {
         let NetEvent::Frame(conn, frame) = event else { return Verdict::Pass };
         self.peers.hear(wire, conn, frame);
-        // Its own node then treats the peer as one of the previous release too.
-        if self.act == Act::PoseAsPrevious
-            && Kind::is_among(&[Kind::Hello], frame)
-            && self.peers.at(wire, conn).is_some()
-        {
-            return Verdict::Drop;
-        }
         Verdict::Pass
     }
 
     fn outbound(&mut self, wire: &mut Wire<'_>, conn: Conn, frame: &[u8]) -> Verdict {
         match self.act {
-            // A release does not change while a node runs, so this one knows no cue.
-            Act::PoseAsPrevious
-                if Kind::is_among(&[Kind::Hello], frame) && self.peers.at(wire, conn).is_some() =>
-            {
+            // An old release says no `Hello`, and sends its bundles again.
+            Act::PoseAsPrevious if self.takes(wire, conn, frame, &[Kind::Hello, Kind::Prepare]) => {
+                if let Ok(Frame::Prepare(bundle)) = decode(frame) {
+                    wire.net
+                        .send(conn, &encode(&Frame::Prepare(Bundle { timing: Timing::Resent, ..bundle })));
+                }
                 return Verdict::Drop;
             }
             Act::NeverForget if self.takes(wire, conn, frame, &[Kind::Forget, Kind::Open]) => {

@@ -193,13 +193,6 @@ impl Bundles {
         }
     }
 
-    /// The node asks a peer of the previous release for an answer.
-    pub fn send_again(&mut self, now: Time, key: Key, lane: usize, bundle: &Bundle<'_>) {
-        let (flights, books) = &mut self.split();
-        Flights::meet(key, lane, bundle.value().unwrap_or_default(), Conditions::of(bundle), now, books);
-        flights.ask(key, books);
-    }
-
     pub fn mark(&mut self, key: Key) {
         let source = Flights::mark(key, &mut self.record);
         self.vouch_for(source);

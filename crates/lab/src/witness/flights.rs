@@ -566,44 +566,6 @@ impl Flights {
         }
     }
 
-    /// A crash came between a flight's record and its leaving, and a peer of the previous release now sees its copy.
-    pub fn meet(
-        key: Key,
-        lane: usize,
-        value: Amount,
-        conditions: Conditions,
-        now: Time,
-        books: &mut Books<'_>,
-    ) {
-        if books.record.flight(&key).is_none() {
-            let (expiry, life, stage) =
-                (Expiry { earliest: now, latest: NEVER }, Duration::ZERO, Stage::Unsure);
-            let (source, is_heard, is_forgotten) = Default::default();
-            let flight = Flight {
-                lane,
-                value,
-                conditions,
-                source,
-                expiry,
-                life,
-                stage,
-                is_heard,
-                is_forgotten,
-                is_early: false,
-                is_noticed: false,
-                is_payment: false,
-                longest: None,
-                delay: Delay::None,
-                may_linger: false,
-                is_given_up: false,
-                is_proved: false,
-                is_cut_off: false,
-                was_called_overdue: false,
-            };
-            books.put(key, Some(flight));
-        }
-    }
-
     /// The node asks for a flight's answer. If one has come, it may have missed it.
     pub fn ask(&mut self, key: Key, books: &mut Books<'_>) {
         let Some(flight) = books.record.flight(&key) else { return };

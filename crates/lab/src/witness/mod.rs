@@ -31,7 +31,7 @@ use lane::Lane;
 use prices::PriceWatch;
 use record::Key;
 pub use record::{LaneTally, PriceTally};
-use tallow_engine::frame::{Bundle, Frame, Open, Timing, Wait};
+use tallow_engine::frame::{Frame, Open, Wait};
 use tallow_engine::{Change, Engine, Output, Request, Settings, Ticket};
 use tallow_ledger::{Frame as _, FromHub, Order, ToHub};
 use tallow_money::{Method, Name, Ppm, Total};
@@ -281,10 +281,6 @@ impl Witness {
         let Peer { honest, lanes, clock, .. } = &mut self.peers[peer];
         match frame {
             Frame::Ping(reading) | Frame::Pong(reading) => clock.read(now.time, reading),
-            // The previous release asks for one bundle at a time, by sending it again.
-            Frame::Prepare(Bundle { id, deadline, timing: Timing::Resent, .. }) => {
-                bundles.hear_open(now.time, peer, &[(id, Wait::Until(deadline))]);
-            }
             Frame::Prepare(bundle) => {
                 self.deliveries.get_mut().receive(key(bundle.id), &bundle, *honest);
                 self.entering = (!bundle.route.is_empty()).then_some(key(bundle.id));
@@ -339,16 +335,12 @@ impl Witness {
         let Peer { lanes, clock, .. } = &self.peers[peer];
         match frame {
             Frame::Ping(_) => bundles.silences.ping(now, peer),
-            Frame::Prepare(bundle) => match lanes.get(&bundle.method) {
-                Some(&lane) if bundle.timing == Timing::Resent => {
-                    bundles.send_again(now, key(bundle.id), lane, &bundle)
-                }
-                Some(&lane) => {
+            Frame::Prepare(bundle) => {
+                if let Some(&lane) = lanes.get(&bundle.method) {
                     self.deliveries.get_mut().send(&bundle);
                     bundles.send(now, key(bundle.id), lane, &bundle, clock.expiry(bundle.deadline))
                 }
-                None => {}
-            },
+            }
             Frame::Open(Open { flights, is_last }) => {
                 flights
                     .iter()

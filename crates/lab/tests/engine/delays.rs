@@ -1,10 +1,9 @@
 //! Fulfills that wait for a slow disk, or for a restart.
 
-use tallow_engine::frame::{Features, Frame};
 use tallow_engine::{EXTRA_TIME, PaymentState, Request};
 use tallow_lab::plan::{Process, customer};
 use tallow_lab::scenario::Disk;
-use tallow_lab::sim::{Commits, Layout, Rig};
+use tallow_lab::sim::{Layout, Rig};
 use tallow_money::Total;
 
 use crate::support::*;
@@ -40,22 +39,6 @@ fn a_commit_that_outlasts_the_first_deadline_costs_nobody() {
 #[test]
 fn no_hop_waits_beyond_the_extra_time() {
     assert_eq!(losers(Rig::line(4), EXTRA_TIME.as_secs() as u32 + 5), [2]);
-}
-
-#[test]
-fn no_relay_outwaits_a_source_that_knows_no_delays() {
-    for commits in Commits::BOTH {
-        let older = || {
-            Tamper(|frame| {
-                if let Frame::Hello(features) = frame {
-                    features.0 &= !Features::DELAYS.0;
-                }
-                true
-            })
-        };
-        assert_eq!(losers(Rig::line(4).layer_with(commits, 1, older), 7), [2]);
-        assert_eq!(losers(Rig::line(4).layer_with(commits, 0, older), 7), [2]);
-    }
 }
 
 /// Node 2 crashes once it has passed the payment on. The Fulfill comes so many seconds after its return.

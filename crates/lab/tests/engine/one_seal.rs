@@ -1,8 +1,8 @@
 //! Bundles whose parts share one seal.
 
-use tallow_engine::frame::{Features, Frame};
+use tallow_engine::frame::Frame;
 use tallow_engine::{Mode, Order, PaymentState};
-use tallow_lab::sim::{Commits, Layout, Rig};
+use tallow_lab::sim::{Layout, Rig};
 use tallow_money::Amount;
 
 use crate::support::*;
@@ -32,25 +32,6 @@ fn only_a_streamed_payment_has_a_seal_for_each_packet() {
         [Mode::Whole, Mode::Auto, Mode::Streamed].map(|mode| cost(narrow(), mode)),
         [(1, 1), (1, 1), (100, 1)]
     );
-}
-
-#[test]
-fn a_peer_that_has_not_named_the_feature_gets_packets() {
-    for commits in Commits::BOTH {
-        let plain = || {
-            Tamper(|frame| {
-                if let Frame::Hello(features) = frame {
-                    *features = Features::OPEN;
-                }
-                true
-            })
-        };
-        for node in [1, 2] {
-            let mut layout = narrow().layer_with(commits, node, plain);
-            limits(&mut layout, 0, 1).largest_packet = units(1);
-            assert!(cost(layout, Mode::Whole).0 >= 100);
-        }
-    }
 }
 
 #[test]

@@ -81,11 +81,6 @@ impl ClientError {
         matches!(self, Self::Refused(Problem { rejection: Some(_), .. }))
     }
 
-    /// The node is of an earlier release, as it is until its restart in an upgrade.
-    fn lacks_route(&self) -> bool {
-        matches!(self, Self::Refused(problem) if problem.message.starts_with("there is no such route"))
-    }
-
     fn is_outage(&self) -> bool {
         matches!(self, Self::Network(_) | Self::Refused(Problem { code: Cause::Unavailable, .. }))
             || matches!(self, Self::Gateway(status) if status.is_server_error())
@@ -254,11 +249,10 @@ impl Client {
         rows: Option<Id>,
     ) -> Result<Option<Edition>, ClientError> {
         let path = format!("/v1/accounts/{account}/editions?{}", key_query(key));
-        let answer = match rows {
+        match rows {
             Some(_) => self.put(&path, &NewEdition { rows }).await,
             None => self.get(&path).await,
-        };
-        answer.or_else(|error| if error.lacks_route() { Ok(None) } else { Err(error) })
+        }
     }
 
     /// The account's payments that wait for approval, up to about `wanted`.
@@ -267,10 +261,7 @@ impl Client {
         while let Some(cursor) = after.filter(|_| waiting.len() < wanted) {
             let path =
                 format!("/v1/accounts/{account}/waiting-payments?limit={}{cursor}", wanted.min(MAX_PAGE));
-            let WaitingPage { payments, next } = match self.get(&path).await {
-                Err(error) if error.lacks_route() => break,
-                page => page?,
-            };
+            let WaitingPage { payments, next } = self.get(&path).await?;
             waiting.extend(payments);
             after = next.map(|next| format!("&after={next}"));
         }

@@ -5,15 +5,13 @@ use std::io::{self, Write};
 
 use clap::{Args, ValueEnum};
 use futures_util::TryStreamExt;
-use serde::de::IgnoredAny;
 use tallow_engine::{AccountView, PeerView};
-use tallow_server::api::{Cause, ClientError};
 use tallow_server::statements::Transaction;
 
 use super::filter::Filter;
-use super::remote::{Node, explain};
+use super::remote::Node;
 use super::{accounts, desk, history, statement, views};
-use crate::output::{remark, row, spinner, unless_reader_left};
+use crate::output::{row, spinner, unless_reader_left};
 use crate::sum::Currency;
 
 #[derive(Args)]
@@ -118,7 +116,7 @@ impl Export {
 
 async fn activities(node: &Node, filter: &Filter) -> anyhow::Result<()> {
     let [since, _] = filter.period.bounds();
-    let query = filter.query() + if since.is_some() { only_new(node).await? } else { "" };
+    let query = filter.query() + if since.is_some() { "&only_new=true" } else { "" };
     write([history::HEADER.map(String::from)])?;
     let progress = spinner("Exporting");
     let print = move |pages: history::Pages<Vec<u8>>| {
@@ -129,20 +127,6 @@ async fn activities(node: &Node, filter: &Filter) -> anyhow::Result<()> {
         Ok(())
     };
     history::read(node, usize::MAX, &query, |page| to_csv(page.iter().map(history::cells)), print).await
-}
-
-/// The parameter that keeps each entry in one period, unless the node still runs release 7ee4699c, which refuses it.
-async fn only_new(node: &Node) -> anyhow::Result<&'static str> {
-    const ONLY_NEW: &str = "&only_new=true";
-    match node.client.get::<IgnoredAny>(&node.account_path(&format!("/history?limit=1{ONLY_NEW}"))).await {
-        Err(ClientError::Refused(problem)) if problem.code == Cause::Invalid => {
-            remark(
-                "warning: the node is of an older release, so it also lists earlier entries that changed in the period",
-            );
-            Ok("")
-        }
-        answer => answer.map(|_| ONLY_NEW).map_err(explain),
-    }
 }
 
 async fn lanes(node: &Node) -> anyhow::Result<()> {

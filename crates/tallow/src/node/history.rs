@@ -7,7 +7,7 @@ use clap::Args;
 use tallow_engine::statement::{Kind, State};
 use tallow_engine::{Activity, Order, Payment, PaymentState, WaitingPayment};
 use tallow_money::Total;
-use tallow_server::api::{Cause, ClientError, HistoryPage, key_query};
+use tallow_server::api::{HistoryPage, key_query};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -29,8 +29,7 @@ const STOPPED: &str = "Stopped: nothing arrived, and nothing was charged";
 const IF_A_ROW: &str = "If it is a row of a file, run that with --retry-failed instead, or --cancel the row before you pay it another way.";
 const TAKEN_BACK: &str =
     "Taken back: nothing was sent. If it is a row of a file, --retry-failed asks for approval anew";
-/// Release 7ee4699c marks only a payment that is still being sent.
-const UNMARKED: &str = "the payee gets nothing of this payment, but the node has not recorded the cancel. If it is a row of a file, --retry-failed would pay it, so run this again. If the node is of an older release, first restart it on this one";
+const UNMARKED: &str = "the payee gets nothing of this payment, but the node has not recorded the cancel. If it is a row of a file, --retry-failed would pay it, so run this again";
 
 #[derive(Args)]
 pub struct Payments {
@@ -144,15 +143,7 @@ impl OnePayment {
         } else if self.refresh {
             node.client.post(&node.account_path(&format!("/payments/refresh?{key}")), &()).await
         } else {
-            match node.client.payment(node.account, &self.key).await {
-                // Only "not found" says that no money moved.
-                Err(ClientError::Refused(problem)) if problem.code == Cause::Invalid => {
-                    let cause =
-                        format!("{problem}: if the node is of an older release, restart it on this one");
-                    return Err(Exit::Unknown.because(cause));
-                }
-                answer => answer,
-            }
+            node.client.payment(node.account, &self.key).await
         };
         let payment = payment.map_err(explain)?;
         if self.receipt {

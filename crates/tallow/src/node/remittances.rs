@@ -4,7 +4,7 @@ use clap::Subcommand;
 use tallow_engine::business::{Id, RemittanceState, Review, ReviewState};
 use tallow_engine::{Address, own_account};
 use tallow_money::Total;
-use tallow_server::api::{ClientError, NotPaidOut, PaidOut, Taking};
+use tallow_server::api::{NotPaidOut, PaidOut, Taking};
 
 use super::remote::{Node, explain, explain_with_key};
 use super::{reviews, way_back};
@@ -69,8 +69,12 @@ impl RemittanceAction {
             Self::Return { id, reason, taken, to, min: minimum } => {
                 let state = Some(if taken { RemittanceState::Taken } else { RemittanceState::Waiting });
                 let asked = NotPaidOut { reason, to, minimum, state };
-                let (is_on_its_way, review) = give_back(node, id, &path(id, "returned"), asked).await?;
-                if review.state == ReviewState::Returning && !is_on_its_way {
+                let review: Review = node
+                    .client
+                    .post(&format!("{}?wait_s=35", path(id, "returned")), &asked)
+                    .await
+                    .map_err(explain)?;
+                if review.state == ReviewState::Returning && !review.is_on_its_way() {
                     node.format.show(&review, reviews::describe)?;
                     return Err(why_not_back(node, id).await);
                 }
@@ -89,24 +93,4 @@ async fn why_not_back(node: &Node, id: Id) -> anyhow::Error {
         "it has not reached its payer{cause}: run this again, with --to if it must go elsewhere, \
          or --min if its price is not confirmed"
     ))
-}
-
-/// Also says whether the node goes on by itself.
-async fn give_back(node: &Node, id: Id, path: &str, asked: NotPaidOut) -> anyhow::Result<(bool, Review)> {
-    match node.client.post(&format!("{path}?wait_s=35"), &asked).await {
-        Err(ClientError::Refused(problem)) if problem.message.contains("takes no query") => {}
-        answer => return answer.map(|it: Review| (it.is_on_its_way(), it)).map_err(explain),
-    }
-    // Release 7ee4699c can neither wait nor check the state.
-    let review: Review = node.get(&node.account_path(&format!("/reviews/{id}"))).await?;
-    let taken = Some(RemittanceState::Taken);
-    if review.payout.map(|it| it.state) == taken && asked.state != taken {
-        return Err(
-            Exit::Refused.because("it has been taken: ask whoever took it, and only then add --taken")
-        );
-    }
-    let review: Review =
-        node.client.post(path, &NotPaidOut { state: None, ..asked }).await.map_err(explain)?;
-    // Nor does it say that it goes on trying, as it does for all that name a payee.
-    Ok((review.payee.is_some(), review))
 }

@@ -47,7 +47,7 @@ impl HubClient {
             account.list_arrears(own, parts, &mut orders);
             account.reconsider(cx.now.time);
         });
-        let is_heard = self.takes_repeats && self.is_restored();
+        let is_heard = self.is_restored();
         self.has_listed_arrears = is_heard && !orders.is_empty();
         if let Some(connection) = self.connection.as_mut().filter(|_| is_heard) {
             let orders = orders.chunks(LARGEST_BATCH).nth(page.into()).unwrap_or_default().to_vec();

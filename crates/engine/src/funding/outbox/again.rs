@@ -34,7 +34,6 @@ pub struct Again {
     pub counted_on: Total,
     /// The withdrawals that the node has too little money within reach to order, as when it is in an absent peer's hold.
     pub stuck: Total,
-    pub is_known_to_hub: bool,
 }
 
 /// It is there for the refund of a deposit that had gone back before the hub lost it.
@@ -93,9 +92,7 @@ impl Outbox {
     /// For one that the hub had paid, and has lost. It stays `paid` in the history. Nothing is owed if it came
     /// back, or sent back a line that is lost too.
     pub fn send_again(&mut self, cx: &mut Context<'_>, parts: &mut Parts<'_>, trail: &Trail, payout: Payout) {
-        // A hub of an earlier release would list a withdrawal as new, though its operator may have paid it.
-        let is_safe = payout.to.is_some() || self.again.is_known_to_hub;
-        if is_safe && payout.state == PayoutState::Paid && !is_for_lost_line(trail, &payout) {
+        if payout.state == PayoutState::Paid && !is_for_lost_line(trail, &payout) {
             let loss = self.loss.add(cx, payout.method, payout.amount.0.cast_signed());
             self.owe_again(cx, parts, loss, payout);
         }
@@ -165,7 +162,7 @@ impl Again {
 
     pub(super) fn order(&self, own: PublicKey, place: usize) -> Order {
         let (key, movement) = (self.queue[place].0, movement_of(own, &self.queue[place].1));
-        if self.is_known_to_hub { Order::MoveAgain { key, movement } } else { Order::Move { key, movement } }
+        Order::MoveAgain { key, movement }
     }
 
     /// The transfers that the hub may set off.

@@ -13,7 +13,7 @@ use tallow_wire::Time;
 use super::progress::{Attempt, Progress, expiry};
 use super::sending::Sending;
 use crate::business::Id;
-use crate::frame::{Bundle, BundleId, Features, Handover, Part, Rejection, Timing};
+use crate::frame::{Bundle, BundleId, Handover, Part, Rejection, Timing};
 use crate::gate::Held;
 use crate::payments::Payments;
 use crate::payments::envelope::Envelope;
@@ -375,9 +375,7 @@ impl Sending {
     /// Parts that share a route and a fate need no seals of their own, unless a hop must see them. One that has refused
     /// a packet as too large may be such a hop. See `journal/one-seal.md`.
     fn needs_one_seal(&self, host: &mut Host<'_>, plan: &Plan) -> bool {
-        let first = plan.path.steps.first().and_then(|step| host.parts.links.find(step.node));
         plan.parts > 1
-            && first.is_none_or(|link| host.parts.links[link].has(Features::ONE_SEAL))
             && self.progress.payment.order.mode != Mode::Streamed
             && self.smallest_packet == Amount::ZERO
             && plan.path.steps.iter().all(|step| host.knows_remittances(step.node) == Some(true))

@@ -106,9 +106,6 @@ impl Feed {
         connection.damaged.retain(is_sent);
         let damaged = connection.damaged.first().copied();
         let awaits_sync = connection.awaits_sync;
-        if connection.report.is_some_and(|report| !report.features.has_floors()) {
-            self.inherited = 0..0;
-        }
         if self.floor < archive.floor() {
             self.raise_floor(io.now.time, copies, archive.floor());
         }
@@ -164,20 +161,14 @@ impl Feed {
         Ok(())
     }
 
-    /// A mirror of release 0873548 keeps all that it has.
     fn raise_floor(&mut self, now: Time, copies: &mut Copies, floor: u64) {
         let log = copies.store.replica(copies.key).and_then(Replica::log);
         let Some((connection, log)) = copies.mirrors.connection(self.conn).zip(log) else { return };
         let lacking = floor.saturating_sub(self.window.sent);
         (self.floor, self.refill) = (floor, Task::default());
-        if connection.report.is_some_and(|report| report.features.has_floors()) {
-            connection.send_log(now, log);
-            connection.channel.queue(&Request::DropArchive { floor });
-            (lacking > 0).then(|| self.window.send(now, lacking));
-        } else if lacking > 0 {
-            connection.refusal =
-                Some("its release needs history that has moved to the store: upgrade it".into());
-        }
+        connection.send_log(now, log);
+        connection.channel.queue(&Request::DropArchive { floor });
+        (lacking > 0).then(|| self.window.send(now, lacking));
     }
 
     fn wants_more(&self, archive: &Archive) -> bool {
