@@ -6,7 +6,7 @@ tools=$PWD/target/ci-tools
 releases=${TALLOW_RELEASES:-${XDG_CACHE_HOME:-$HOME/.cache}/tallow-releases}
 export PATH=$tools/bin:$PATH CARGO_INCREMENTAL=0 TALLOW_BIN=$PWD/target/release/tallow
 export TALLOW_WEED=$PWD/target/conda/bin/weed TALLOW_COMPOSE=$PWD/target/conda/bin/docker-compose
-export TALLOW_PREVIOUS=$releases/0873548
+export TALLOW_PREVIOUS=$releases/40d0345f
 if [ -d ../shared/vectors ]; then
   TALLOW_VECTORS=$(realpath ../shared/vectors)
   export TALLOW_VECTORS
