@@ -169,18 +169,20 @@ impl Progress {
 }
 
 impl Payments {
+    pub(in crate::payments) fn check_place_for_recourse(&self, order: &Order) -> Result<(), Refusal> {
+        if order.is_remittance()
+            && !self.remittances.recourses.has_place(Party::Account(order.account, order.from))
+        {
+            return Err(Refusal::Busy("too many of the account's payments may yet come back"));
+        }
+        Ok(())
+    }
+
     /// For a new payment whose fee is set.
-    pub(in crate::payments) fn set_cover(
-        &self,
-        host: &Host<'_>,
-        progress: &mut Progress,
-    ) -> Result<(), Refusal> {
+    pub(in crate::payments) fn set_cover(&self, host: &Host<'_>, progress: &mut Progress) {
         let order @ &Order { account, from, .. } = &progress.payment.order;
         if !order.is_remittance() {
-            return Ok(());
-        }
-        if !self.remittances.recourses.has_place(Party::Account(account, from)) {
-            return Err(Refusal::Busy("too many of the account's payments may yet come back"));
+            return;
         }
         let cover = match self.remittances.quote_of(order).and_then(|key| self.remittances.quotes.get(&key)) {
             // The market may have moved past the quote's own cover.
@@ -194,7 +196,6 @@ impl Payments {
             None => host.cover_for(account, from, progress.net_amount()),
         };
         (progress.payment.covered, progress.cover) = (cover.is_some(), cover.map(Box::new));
-        Ok(())
     }
 
     /// A remittance has ended, and its row is about to be written.

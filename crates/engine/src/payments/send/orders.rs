@@ -79,20 +79,22 @@ impl Payments {
         }
         let mut sending = Box::new(Sending::new(Progress::new(order, outside, cx.now.wall)));
         self.set_fee(cx, host, &mut sending.progress, is_remainder)?;
-        // The payment takes over its money and its cover.
-        if let Some((quote, _)) = self.requote_of(cx, &sending.progress.payment.order) {
-            self.remittances.quotes.remove(cx, host.parts.accounts, quote);
-        }
-        self.set_cover(host, &mut sending.progress)?;
-        if sending.progress.payment.order.account.as_str() == OWN_ACCOUNT {
-            // It follows from a decision that has been written, so nothing may turn it away.
-            sending.record(cx);
-        } else if !is_own_question {
+        self.check_place_for_recourse(&sending.progress.payment.order)?;
+        let is_own = sending.progress.payment.order.account.as_str() == OWN_ACCOUNT;
+        if !is_own && !is_own_question {
             let (now, account) = (cx.now.time, sending.progress.payment.order.account);
             self.admission.check_order(now, account, sending.progress.corridor(), cx.journal.lag(now))?;
             host.parts.accounts.free_rows.admit(now, account, Free::Payment)?;
         }
         self.join_connection(cx, &mut sending.progress)?;
+        // Nothing below refuses it. It takes over the money and the cover of a quote that repeats its lost one.
+        let requote = self.requote_of(cx, &sending.progress.payment.order).map(|(key, _)| key);
+        requote.inspect(|quote| _ = self.remittances.quotes.remove(cx, host.parts.accounts, *quote));
+        self.set_cover(host, &mut sending.progress);
+        // The node's own follows from a decision that has been written. Once in a record, neither is turned away.
+        if is_own || requote.is_some() {
+            sending.record(cx);
+        }
         let order = &sending.progress.payment.order;
         self.note_maker(cx, order, is_refund);
         if purpose != Purpose::Plain {
