@@ -171,7 +171,9 @@ impl Payments {
             }
         }
         .map(|(id, amount)| Invoice::payable(cx, to, id, amount, self.charged_receipts.contains(&key)));
-        let is_stray = gathered.is_some() && gathered != pieces.map(|it| it.total);
+        // A restored sender's repeat may name another total. It adds nothing to these pieces, but it can close them.
+        let only_closes = pieces.is_some() && opened.terms.value == Amount::ZERO;
+        let is_stray = gathered.is_some() && gathered != pieces.map(|it| it.total) && !only_closes;
         let full = tally_of(&receipt, Verdict::Full);
         let dust = |rejection: Rejection| (Tally { verdict: Verdict::Dust, ..full }, Err(rejection.reject));
         let verdict = match (self.dust.later_date(opened.terms.date), &invoice) {
