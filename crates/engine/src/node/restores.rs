@@ -4,16 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tallow_journal::Context;
-use tallow_money::{Amount, Method, Name, Total};
 use tallow_wire::WallTime;
 
 use super::Node;
-use crate::business::{Invoice, InvoiceState, RemittanceState, Review, ReviewState};
+use crate::business::{RemittanceState, Review};
 use crate::payments::PreparedOrder;
 use crate::settings::Versions;
-use crate::store::{Seam, entry_key};
-use crate::types::history::{Activity, Credit, Receipt, own_account};
-use crate::types::request::{LostReceipt, Order, Purpose, Refusal, Reply, Ticket};
+use crate::store::Seam;
+use crate::types::request::{Order, Purpose, Ticket};
 
 impl Node {
     /// Before a start writes any other row.
@@ -90,94 +88,6 @@ impl Node {
                 .is_ok();
         self.payments.restore.serve_as_of(None);
         asks
-    }
-
-    /// `amount` is all that the receipt had brought, and the account gets what the books lack of that. Its invoice counts
-    /// it, and it can be refunded, as the receipt could.
-    pub(super) fn credit_lost(
-        &mut self,
-        cx: &mut Context<'_>,
-        (account, key): (Name, String),
-        (method, amount): (Method, Total),
-        LostReceipt { id, return_address, invoice }: LostReceipt,
-    ) -> Result<Reply, Refusal> {
-        let (stand_in, said) =
-            (Receipt::stand_in(account, id), ((method, amount), return_address.map(Box::new)));
-        let (first, named, asked) =
-            (stand_in.find(cx).flatten(), Receipt::lost_of(account, &key), (id, (invoice, amount)));
-        if let Some(Activity::Credit(made)) = Activity::find(cx, &entry_key("credit", account, &key)) {
-            let is_same = first.is_none_or(|first| first == said) && named.find(cx) == Some(asked);
-            return if is_same {
-                self.credit(cx, account, key, method, made.amount)
-            } else {
-                Err(Refusal::KeyReused(key))
-            };
-        }
-        let review = Review::find(cx, account, id).ok();
-        let part = Receipt::find(cx, account, id).ok();
-        let is_released =
-            part.is_some() && review.as_ref().is_some_and(|it| it.state == ReviewState::Released);
-        let lacking = amount.saturating_sub(part.as_ref().map_or(Total::ZERO, |it| it.delivered));
-        self.payments.check_purpose(cx, Purpose::Lost)?;
-        if let Some(other) = Receipt::of_any_account(cx, id).filter(|it| it.account != account) {
-            return Err(Refusal::Invalid(format!("the receipt {id} is of the account {}", other.account)));
-        }
-        // A release closes an outside sender's receipt, whatever had yet to come.
-        let has_ended = |it: &Receipt| it.closed && !(is_released && it.taken == Total::ZERO);
-        let is_whole = part.as_ref().is_some_and(|it| has_ended(it) && !it.short);
-        // An outside sender's money comes under a lost id whether it is sent again or is more.
-        let restored_at = Seam::last(cx).map(|it| it.at);
-        let has_grown = Receipt::grown_since_restore(cx, account, id).find(cx).is_some();
-        let may_be_new = |it: &&Receipt| {
-            it.taken == Total::ZERO && (has_grown || has_ended(it) || Some(it.at) >= restored_at)
-        };
-        if let Some(it) = part.as_ref().filter(may_be_new).filter(|_| first.is_none()) {
-            return Err(Refusal::Invalid(format!(
-                "the receipt {id} has {} {}, which its outside payer may have sent since the restore: ask that \
-                 payer what it has paid in all, and credit what is missing without `--lost`",
-                it.delivered, it.method
-            )));
-        }
-        if review.as_ref().is_some_and(|it| it.state == ReviewState::Held && it.payout.is_none())
-            && first.is_none()
-        {
-            return Err(Refusal::Invalid(format!(
-                "the books already have the receipt {id} as a review: release that, and then credit any more"
-            )));
-        }
-        if first.is_some() || is_whole || review.is_some() && !is_released {
-            return Err(Refusal::Invalid(format!(
-                "the books already have the receipt {id}, or a credit for it"
-            )));
-        }
-        if Review::find(cx, own_account(), id).is_ok_and(|it| it.goes_to_origin) {
-            return Err(Refusal::Invalid(format!("you have returned the receipt {id} to its sender")));
-        }
-        if let Some(it) = part.filter(|it| it.method != method || lacking == Total::ZERO) {
-            return Err(Refusal::Invalid(format!(
-                "the books already have {} {} of the receipt {id}: if more arrived, give the total",
-                it.delivered, it.method
-            )));
-        }
-        let invoice = invoice.map(|id| Invoice::get(cx, account, id)).transpose()?;
-        if let Some(other) = invoice.as_ref().filter(|it| it.address.method != method) {
-            return Err(Refusal::Invalid(format!("the invoice is in {}", other.address.method)));
-        }
-        let counted_by = Credit::counted_by(account, &key);
-        let credit = self.credit(cx, account, key, method, lacking)?;
-        stand_in.write(cx, &Some(said));
-        named.write(cx, &asked);
-        // What its outside sender sends from now on has a receipt of its own.
-        if let Some(it) = Receipt::of_any_account(cx, id).filter(|it| it.taken == Total::ZERO && !it.closed) {
-            self.accounts.book_receipt(cx, (id.bytes, Receipt { closed: true, ..it }), Amount::ZERO, None);
-        }
-        if let Some(mut invoice) = invoice.filter(|it| {
-            matches!(it.state, InvoiceState::Open | InvoiceState::Expired | InvoiceState::Processing)
-        }) {
-            invoice.receive(cx, id, lacking, false);
-            counted_by.write(cx, &invoice.id);
-        }
-        Ok(credit)
     }
 
     pub(super) fn finish_restore(&mut self, cx: &mut Context<'_>) {

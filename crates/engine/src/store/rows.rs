@@ -81,6 +81,13 @@ impl Credit {
     }
 }
 
+impl Id {
+    /// That of the review for a lost receipt which has been paid again. A stored format.
+    pub(crate) fn of_first_payment(self) -> Self {
+        Self { bytes: entry_key("paid twice", crate::types::history::own_account(), &self.to_string()) }
+    }
+}
+
 impl Receipt {
     /// The caller chose the id, so it may name any row: another account's, or one that is no activity.
     pub(crate) fn of_any_account(cx: &mut Context<'_>, id: Id) -> Option<Self> {

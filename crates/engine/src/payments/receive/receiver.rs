@@ -187,6 +187,13 @@ impl Payments {
         {
             check_not_credited(cx, (Id { bytes: key }, &receipt), &opened.terms)?;
         }
+        // Both ends may have lost it. Only the operator's credit can show that, and it may come until the finish.
+        let may_repeat =
+            in_series.is_some_and(|(it, from)| it.may_be_old && from != self.secrets.preparer.own_key());
+        if may_repeat && self.restore.is_restoring() && opened.terms.value == Amount::ZERO && !was_closed {
+            let cause = "the receiver has been restored too, and says what has arrived once its operator has finished";
+            return Err(Rejection::new(Code::T99_APPLICATION_ERROR, cause));
+        }
         let is_apart =
             receipt.short && (pieces.is_some() || returned.is_none() && receipt.apart > Total::ZERO);
         let voucher = match returned {
