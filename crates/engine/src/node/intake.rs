@@ -298,6 +298,11 @@ impl Node {
         {
             return Err(Refusal::Invalid("keys of the form refund:ID:NUMBER are kept for refunds".into()));
         }
+        if let Request::Remit(account, request) = request.inner()
+            && Self::overrides_review(cx, *account, request)
+        {
+            return Err(super::remittances::under_review());
+        }
         Ok(())
     }
 

@@ -65,11 +65,11 @@ impl Node {
             }
             Remit::Take { id, key, amount } => {
                 let answer = self.take(cx, (account, id), key.clone(), amount).map(shown);
-                self.note_if_unmade(cx, ticket, (account, id), Some(key), answer)
+                self.note_if_repeat(cx, ticket, (account, id), Some(key), answer)
             }
             Remit::PaidOut { id, reference } => {
                 let answer = self.note_paid_out(cx, (account, id), reference).map(shown);
-                self.note_if_unmade(cx, ticket, (account, id), None, answer)
+                self.note_if_repeat(cx, ticket, (account, id), None, answer)
             }
             Remit::Return { id, reason, way, seen, wait } => {
                 let answer = self.give_back(cx, ticket, (account, id), (reason, seen), way, wait);
@@ -78,8 +78,8 @@ impl Node {
         }
     }
 
-    /// For a take under `key`, or else a paid-out.
-    fn note_if_unmade(
+    /// For a take under `key`, or else a paid-out. One that is refused may repeat a lost one, so it is kept.
+    fn note_if_repeat(
         &mut self,
         cx: &mut Context<'_>,
         ticket: Ticket,
@@ -87,8 +87,16 @@ impl Node {
         key: Option<String>,
         answer: Result<Option<Reply>, Refusal>,
     ) -> Result<Option<Reply>, Refusal> {
-        let is_noted = matches!(answer, Err(Refusal::NotFound(_)))
-            && self.with_payments(|payments, host| payments.note_unmade(cx, host, (account, id), key))?;
+        let may_be_repeat = match &answer {
+            Err(Refusal::NotFound(_)) => self.payments.may_yet_be_made_again(),
+            Err(refusal) if *refusal == under_review() => {
+                self.payments.may_have_lost_steps(cx, (account, id))
+            }
+            Err(refusal) => *refusal == AWAITS_FINISH && self.payments.restore.has_taker(id.bytes),
+            Ok(_) => false,
+        };
+        let is_noted = may_be_repeat
+            && self.with_payments(|payments, host| payments.note_claim(cx, host, (account, id), key))?;
         self.await_disk_if_noted(cx, ticket, answer, is_noted)
     }
 
@@ -189,8 +197,17 @@ impl Node {
         wait: Duration,
     ) -> Result<Option<Reply>, Refusal> {
         check_note("reason", &reason)?;
-        let (review, mut payout) = find(cx, account, id)?;
+        let review = Review::find(cx, account, id)?;
+        let mut payout = review.payout.as_deref().cloned().ok_or_else(under_review)?;
         let is_taken = payout.may_be_taken();
+        // Only the operator's staff can ask this of one that is under review.
+        let overrides = seen == Some(RemittanceState::Taken) && (is_taken || payout.state.goes_back());
+        if payout.screened && !overrides {
+            if way.to.is_none() {
+                self.payments.note_wish_to_return(cx, (account, id), (RemittanceState::Returned, reason));
+            }
+            return Err(under_review());
+        }
         match payout.state {
             RemittanceState::PaidOut => return Err(too_late(payout.state)),
             state if state.goes_back() => {}
@@ -201,13 +218,21 @@ impl Node {
             }
             _ if way.to.is_none() && self.may_repeat_lost_local(cx, id) => {
                 self.accounts.policies.check_not_frozen(account)?;
-                self.payments.restore.ask_back(cx, id.bytes, (RemittanceState::Returned, reason));
+                let decision = (RemittanceState::Returned, reason);
+                self.payments.note_wish_to_return(cx, (account, id), decision.clone());
+                self.payments.restore.ask_back(cx, id.bytes, decision);
                 return Err(AWAITS_FINISH);
             }
             _ => payout.advance(RemittanceState::Returned, reason, cx.now.wall),
         }
         self.check_may_decide(account, id)?;
         self.send_review_back(cx, ticket, Review { payout: Some(payout.into()), ..review }, way, wait)
+    }
+
+    /// Whether it returns as taken what is under review. That is a decision of the operator's.
+    pub(super) fn overrides_review(cx: &mut Context<'_>, account: Name, request: &Remit) -> bool {
+        matches!(request, Remit::Return { id, seen: Some(RemittanceState::Taken), .. }
+            if Review::find(cx, account, *id).is_ok_and(|it| it.payout.is_some_and(|it| it.screened)))
     }
 
     /// Whether a request about it may repeat one that was lost with its sender's books, even if the backup lacked it.
@@ -291,10 +316,14 @@ fn find(cx: &mut Context<'_>, account: Name, id: Id) -> Result<(Review, Disburse
     let review = Review::find(cx, account, id)?;
     match review.payout.as_deref().cloned() {
         Some(payout) if !payout.screened => Ok((review, payout)),
-        _ => Err(Refusal::Invalid(
-            "it is held for screening, or after a restore, so the node's operator decides on it".into(),
-        )),
+        _ => Err(under_review()),
     }
+}
+
+pub(super) fn under_review() -> Refusal {
+    Refusal::Invalid(
+        "it is held for screening, or after a restore, so the node's operator decides on it".into(),
+    )
 }
 
 fn too_late(state: RemittanceState) -> Refusal {

@@ -55,6 +55,9 @@ impl Node {
         // It goes on waiting, now for its account, and for any of that one's keys.
         let is_waiting = payout.state == RemittanceState::Waiting;
         payout.released |= payout.screened;
+        if payout.screened && is_waiting && payout.key.is_none() {
+            payout.key = self.payments.follow_repeated_steps(cx, (account, id));
+        }
         if std::mem::take(&mut payout.screened)
             || payout.key.take_if(|_| is_waiting).is_some()
             || was_arriving
@@ -108,7 +111,9 @@ impl Node {
         if let Some(payout) = review.payout.as_mut().filter(|payout| !payout.state.is_decided()) {
             if payout.may_be_taken() || self.payments.restore.has_taker(id.bytes) {
                 return Err(Refusal::Invalid(
-                    "its account has taken it, and may have paid it out: return it as a remittance".into(),
+                    "its account has taken it, or has asked to after a restore, and may have paid it out: \
+                     ask, and then return it as a remittance that was taken"
+                        .into(),
                 ));
             }
             // A restore may have put it before the operator again.

@@ -208,8 +208,10 @@ impl RestoreState {
 
     /// For a remittance from this node. No other sender's books are there to show that the lost ones had decided so.
     pub fn ask_back(&mut self, cx: &mut Context<'_>, id: EntryKey, decision: (RemittanceState, String)) {
-        if self.is_restoring() && !self.is_asked_back(id) {
-            self.expect_takers(cx, id);
+        if !self.is_asked_back(id) {
+            if self.is_restoring() {
+                self.expect_takers(cx, id);
+            }
             self.write(cx, Record::AskedBack(id, Some(decision)));
         }
     }

@@ -191,7 +191,11 @@ impl Node {
                 | Remit::AnswerCheck(..)
                 | Remit::Take { .. }
                 | Remit::PaidOut { .. } => Need::one(Payments),
-                Remit::Return { id, way, .. } => self.returning(cx, Payments, (*account, *id), way)?,
+                Remit::Return { id, way, .. } => {
+                    let role =
+                        if Self::overrides_review(cx, *account, request) { Accounts } else { Payments };
+                    self.returning(cx, role, (*account, *id), way)?
+                }
             },
         })
     }

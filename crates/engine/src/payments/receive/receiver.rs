@@ -119,7 +119,7 @@ impl Payments {
         let may_be_claimed =
             may_be_credited && sender_of(destination) == Some(self.secrets.preparer.own_key());
         if may_be_claimed {
-            self.unmade_row(to.account, Id { bytes: key }).inspect(|row| _ = needs.row(cx, *row));
+            self.claims_row(to.account, Id { bytes: key }).inspect(|row| _ = needs.row(cx, *row));
         }
         check_at_hand(&needs)?;
         let (is_unseen, was_closed) = (receipt.delivered == Total::ZERO, receipt.closed);

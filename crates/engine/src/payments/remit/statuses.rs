@@ -79,8 +79,16 @@ impl Payments {
         let Some(receipt) = whole_receipt(cx, &recall.id.bytes).filter(is_senders) else {
             return Answer::Unknown;
         };
+        if cancels {
+            self.note_wish_to_return(
+                cx,
+                (receipt.account, recall.id),
+                (RemittanceState::Cancelled, String::new()),
+            );
+        }
         if self.may_have_old_books() || self.status_outbox.may_be_old(recall.id) {
             if cancels
+                && self.restore.is_restoring()
                 && receipt.is_from(host.parts.id)
                 && Review::find(cx, receipt.account, recall.id)
                     .is_ok_and(|it| it.payout.is_some_and(|it| it.may_be_cancelled()))
