@@ -255,6 +255,11 @@ impl<K: Keeper> Oversight<K> {
         self.waiting.after(after).filter_map(Waiting::kept)
     }
 
+    /// The rows of files that came with a restore, and that no repeat has reached.
+    pub fn inherited_rows(&self) -> impl Iterator<Item = Kept<'_>> {
+        self.requests(None).filter(|it| it.meaning.row.is_some() && self.waiting.awaits_lost_decision(it.id))
+    }
+
     /// Each [file](crate::Row) that has approved rows left.
     pub fn approved_files(&self) -> impl Iterator<Item = &str> {
         self.waiting.queues()

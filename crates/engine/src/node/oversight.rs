@@ -179,7 +179,12 @@ impl Node {
             oversight::Request::Reject(id) => Vec::from_iter(self.waiting_under(id)),
             _ => Vec::new(),
         };
-        let reply = match self.oversight.serve(cx, caller, request)? {
+        let again = if let oversight::Request::ApproveAgain(id) = request { Some(id) } else { None };
+        let served = self.oversight.serve(cx, caller, request);
+        if let (Some(id), Err(oversight::Refusal::NotFound(_))) = (again, &served) {
+            self.note_unknown_approval(cx, id);
+        }
+        let reply = match served? {
             Served::Reply(reply) if only_reads => reply,
             Served::Reply(reply) => {
                 self.gate.output(cx, Output::Tokens(self.tokens()));

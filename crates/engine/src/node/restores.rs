@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tallow_journal::Context;
+use tallow_money::Name;
 use tallow_wire::WallTime;
 
 use super::Node;
 use crate::business::{RemittanceState, Review};
 use crate::payments::PreparedOrder;
 use crate::settings::Versions;
-use crate::store::Seam;
-use crate::types::request::{Order, Purpose, Ticket};
+use crate::store::{Memo, Seam, entry_key};
+use crate::types::history::own_account;
+use crate::types::request::{Order, Purpose, Request, Ticket};
 
 impl Node {
     /// Before a start writes any other row.
@@ -90,9 +92,31 @@ impl Node {
         asks
     }
 
+    /// A file's id is its last row's. So if the lost books had added a row, the repeat of their approval finds nothing.
+    pub(super) fn note_unknown_approval(&self, cx: &mut Context<'_>, id: Name) {
+        let memo = unknown_approval(cx);
+        if self.payments.restore.is_restoring() && tallow_oversight::is_file(id) && memo.find(cx).is_none() {
+            memo.write(cx, &true);
+        }
+    }
+
+    /// The rows that came with the restore, and that such an approval may have paid. To ask their receivers moves nothing.
+    fn rows_of_unknown_approval(&self, cx: &mut Context<'_>) -> Vec<(Order, WallTime)> {
+        if unknown_approval(cx).find(cx).is_none() {
+            return Vec::new();
+        }
+        let rows = self.oversight.inherited_rows();
+        rows.filter_map(|it| Some((Request::from_stored(it.request).order()?.clone(), it.at))).collect()
+    }
+
+    /// Before anything else sees that the operator has finished.
     pub(super) fn finish_restore(&mut self, cx: &mut Context<'_>) {
         let Some(takers) = self.payments.restore.finish(cx) else { return };
+        let unapproved = self.rows_of_unknown_approval(cx);
         self.oversight.expire(cx);
+        for (order, asked_at) in unapproved {
+            self.ask_if_lost(cx, &order, asked_at, false);
+        }
         self.payments.lost_statuses.seek();
         // Its sender may hide a return, and knows no status of a payment that names no payee.
         let may_lack_returns = self.payments.restore.may_lack_exits();
@@ -114,4 +138,8 @@ impl Node {
             }
         }
     }
+}
+
+fn unknown_approval(cx: &Context<'_>) -> Memo<bool> {
+    Memo::new(entry_key("unknown approval", own_account(), &cx.journal.restored_in().to_string()))
 }
