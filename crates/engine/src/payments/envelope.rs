@@ -34,6 +34,7 @@ const TRY_FRAME: u8 = 0x7d;
 const EARLIER_FRAME: u8 = 0x7e;
 const VOUCHER_FRAME: u8 = 0x7f;
 const COUNTED_FRAME: u8 = 0x80;
+const ARRIVAL_FRAME: u8 = 0x81;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +135,9 @@ pub(super) struct Tally {
     /// Likewise. It is that of the order which brought the money.
     #[serde(skip)]
     pub mark: Option<Mark>,
+    /// In a frame of its own, once all of a payment that names a payee has arrived.
+    #[serde(skip)]
+    pub arrival_seal: Option<[u8; 16]>,
 }
 
 /// What a sender that has been restored may not know.
@@ -247,6 +251,7 @@ impl Envelope {
         let mut frames = vec![frame(TALLOW_FRAME, tally)];
         frames.extend(tally.voucher.map(|voucher| frame(VOUCHER_FRAME, &voucher)));
         frames.extend(tally.earlier.map(|earlier| frame(EARLIER_FRAME, &earlier)));
+        frames.extend(tally.arrival_seal.map(|seal| frame(ARRIVAL_FRAME, &seal)));
         frames.extend(tally.mark.map(|mark| frame(MARK_FRAME, &mark)));
         self.seal(&[], &Packet { kind, sequence, amount: arrived.0, frames })
     }
@@ -281,6 +286,7 @@ impl Envelope {
             voucher: contents(&packet, VOUCHER_FRAME),
             earlier: contents(&packet, EARLIER_FRAME),
             mark: contents(&packet, MARK_FRAME),
+            arrival_seal: contents(&packet, ARRIVAL_FRAME),
             ..contents(&packet, TALLOW_FRAME)?
         };
         Some((tally, Amount(packet.amount)))

@@ -108,6 +108,10 @@ pub struct Payment {
     /// What became of it after it arrived, if it names a payee and the receiver has said.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub status: Option<Box<PaymentStatus>>,
+    /// The receiver's seal on a remittance's arrival, until a status takes its place. It shows a receiver that has been
+    /// restored what its lost books took.
+    #[serde(skip)]
+    pub arrival_seal: Option<Box<[u8; 16]>>,
     #[serde(skip)]
     pub news: News,
     /// If it comes back within a day, the operator bears the cost of the round trip. A cancellation gives that up.

@@ -200,7 +200,17 @@ impl Payments {
             Some(payment) if verdict == Verdict::Taken => self.vouch_for_return(cx, &payment, credit),
             _ => is_apart.then(|| self.seals.voucher(Id { bytes: key }, to, receipt.delivered)),
         };
-        let tally = Tally { voucher, ..tally_of(&receipt, verdict) };
+        let is_whole = receipt.closed && !receipt.short && receipt.delivered > Total::ZERO;
+        let arrival_seal =
+            opened.terms.origin.zip(opened.terms.payee.as_deref()).filter(|_| is_whole).and_then(
+                |(origin, payee)| {
+                    // Or a sender could have this node sign for a payee that the payment never named.
+                    (would_begin || receipt.payee.as_deref() == Some(payee)).then(|| {
+                        self.seals.arrival((Id { bytes: key }, origin.node, to), receipt.delivered, payee)
+                    })
+                },
+            );
+        let tally = Tally { voucher, arrival_seal, ..tally_of(&receipt, verdict) };
         let piece = pieces.filter(|_| gathered.is_some() || !receipt.closed);
         // Its payer was restored too, and pays again what the operator has made good.
         let is_credited = may_be_credited
@@ -363,6 +373,7 @@ fn tally_of(
         packets,
         closed,
         voucher: None,
+        arrival_seal: None,
         earlier: was_completed.then_some(Earlier::Completed),
         mark: mark.filter(|_| verdict != Verdict::Taken),
     }

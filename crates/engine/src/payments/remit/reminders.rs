@@ -8,11 +8,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallow_journal::{Context, EntryKey};
 use tallow_money::Total;
-use tallow_wire::{ExchangeKey, Time};
+use tallow_wire::{ExchangeKey, Signature, Time, sha256};
 
 use super::returns::own_review;
 use crate::accounts::Cause;
-use crate::business::{Id, RemittanceState, Review, ReviewState, SignedStatus};
+use crate::business::{Id, PayeeDetails, RemittanceState, Review, ReviewState, SignedStatus};
 use crate::payments::Payments;
 use crate::payments::host::Host;
 use crate::payments::notes::{Asker, Note};
@@ -41,6 +41,12 @@ enum Word {
     Pieces(Voucher),
     /// That it goes back, or that it waits or is taken, if the receiver has since lost it.
     Status(Box<SignedStatus>),
+    /// That all of it has arrived. Its Fulfill says so before any status does.
+    Arrival {
+        amount: Total,
+        payee: Box<PayeeDetails>,
+        seal: [u8; 16],
+    },
 }
 
 #[derive(Debug, Default)]
@@ -82,7 +88,10 @@ impl Payments {
         let Activity::Sent(payment) = Activity::find(cx, &key)? else { return None };
         let ((to, Recall { id, ticket }), method) = (self.recall_of(host, &payment)?, payment.order.from);
         let status = payment.status.map(|status| Word::Status(status.receipt.into()));
-        let word = voucher.map(Word::Pieces).or(status)?;
+        let arrival = payment.arrival_seal.zip(payment.order.payee);
+        let arrival =
+            arrival.map(|(seal, payee)| Word::Arrival { amount: payment.delivered, payee, seal: *seal });
+        let word = voucher.map(Word::Pieces).or(status).or(arrival)?;
         let origin = Origin { node: self.secrets.home, method, ticket };
         let note = Note::Reminder(Reminder { id, origin, word });
         self.send_note(cx, host, method, &to, note, Asker::Word(key)).then_some(())
@@ -97,6 +106,11 @@ impl Payments {
     ) -> Option<Total> {
         match word {
             Word::Pieces(it) => it.is_sealed_as(self.seals.voucher(*id, to, it.pieces)).then_some(it.pieces),
+            Word::Arrival { amount, payee, seal } => {
+                let own = self.seals.arrival((*id, origin.node, to), *amount, payee);
+                // Hashed, so that the time that a comparison takes says nothing of the seal.
+                (sha256(seal) == sha256(&own)).then_some(*amount)
+            }
             // A customer has the status too, so the note must be its sender's.
             Word::Status(status) => {
                 let sender = host.parts.routes.node(status.sender)?.exchange_key;
@@ -115,10 +129,15 @@ impl Payments {
         reminder: &Reminder,
     ) -> Option<SignedStatus> {
         let (id, taken) = (reminder.id, self.read_word(host, (from, to), reminder)?);
-        if let Word::Status(said) = &reminder.word
-            && !said.state.goes_back()
-        {
-            (!said.state.is_decided()).then_some(())?;
+        let open = match &reminder.word {
+            Word::Status(said) if !said.state.goes_back() => {
+                (!said.state.is_decided()).then_some(())?;
+                Some((&said.payee, &*said.note, said.at))
+            }
+            Word::Arrival { payee, .. } => Some((&**payee, "", cx.now.wall)),
+            Word::Status(_) | Word::Pieces(_) => None,
+        };
+        if let Some((payee, note, said_at)) = open {
             let mut needs = Needs::without_waiting();
             needs.refundable(cx, to.account, id);
             needs.row(cx, Review::entry_key(own_account(), id.bytes));
@@ -126,8 +145,19 @@ impl Payments {
             let may_sign =
                 self.restore.was_restored() && !self.may_have_old_books() && needs.furthest.is_none();
             if may_sign && let Some(state) = end_of_lost(cx, to, id, taken) {
-                let at = cx.now.wall.max(said.at);
-                let status = SignedStatus { state, number: state.number(), at, ..*said.clone() };
+                let status = SignedStatus {
+                    sender: reminder.origin.node,
+                    to: *to,
+                    id,
+                    amount: taken,
+                    payee: payee.clone(),
+                    number: state.number(),
+                    state,
+                    note: note.into(),
+                    at: cx.now.wall.max(said_at),
+                    key: self.status_outbox.key.public(),
+                    signature: Signature([0; 64]),
+                };
                 return Some(status.signed(&self.status_outbox.key));
             }
             (may_sign || self.remittances.returns.get(&id.bytes).is_some()).then_some(())?;

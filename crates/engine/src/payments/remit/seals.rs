@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 use tallow_money::{Method, Name, Total};
-use tallow_wire::{ExchangeKey, SecretKey, WallTime, hmac, sha256, with_encoded};
+use tallow_wire::{ExchangeKey, NodeId, SecretKey, WallTime, hmac, sha256, with_encoded};
 
-use crate::business::{Id, QuoteId, Tariff};
+use crate::business::{Id, PayeeDetails, QuoteId, Tariff};
 use crate::types::address::Address;
 use crate::types::order::Order;
 use crate::types::origin::Voucher;
@@ -65,6 +65,16 @@ impl Seals {
 
     pub fn voucher(&self, id: Id, to: &Address, pieces: Total) -> Voucher {
         Voucher { pieces, seal: self.seal(&("voucher", id.bytes, to, pieces)) }
+    }
+
+    /// For a remittance that has arrived whole from this sender. A stored format, since senders keep it.
+    pub fn arrival(
+        &self,
+        (id, sender, to): (Id, NodeId, &Address),
+        amount: Total,
+        payee: &PayeeDetails,
+    ) -> [u8; 16] {
+        self.seal(&("arrival", id.bytes, sender, to, amount, &payee.name, &payee.account))
     }
 
     /// For all that has come back of the payment with this id.

@@ -249,7 +249,7 @@ impl Payments {
         let receipt = SignedStatus { payee: erased.unwrap_or(status.payee), ..status };
         payment.status = Some(PaymentStatus { state, receipt }.into());
         payment.settle_status();
-        payment.news = News::Status;
+        (payment.news, payment.arrival_seal) = (News::Status, None);
         if state.goes_back() {
             self.expect_return(cx, host, key, &payment);
         } else if state.is_decided() {

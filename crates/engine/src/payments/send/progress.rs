@@ -71,6 +71,7 @@ impl Progress {
             news: News::Ended,
             covered: false,
             taken_twice: None,
+            arrival_seal: None,
             cost: None,
             unconfirmed: None,
             outcome: Default::default(),

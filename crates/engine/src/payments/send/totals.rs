@@ -89,6 +89,9 @@ impl Progress {
         let sealed =
             (self.repeat != Repeat::Completed).then(|| self.least_after(unproven, taken, Round::Down));
         let proven = sealed.unwrap_or_default().max(self.payment.delivered);
+        if let Some(seal) = tally.arrival_seal {
+            self.payment.arrival_seal = Some(seal.into());
+        }
         // Stripes that left at an earlier rate may yet arrive.
         let has_moved_on = taken > self.told && !self.is_gathered();
         self.worst_rate.take_if(|_| has_moved_on);
@@ -140,6 +143,7 @@ mod tests {
             packets: 1,
             closed: false,
             voucher: None,
+            arrival_seal: None,
             earlier: None,
             mark: None,
         });
@@ -184,6 +188,7 @@ mod tests {
             packets: 1,
             closed: false,
             voucher: None,
+            arrival_seal: None,
             earlier: None,
             mark: None,
         });

@@ -97,6 +97,8 @@ layout!(
         cost: Option<Box<Total>>,
         #[since(5, None)]
         unconfirmed: Option<Box<(Total, Total)>>,
+        #[since(6, None)]
+        arrival_seal: Option<Box<[u8; 16]>>,
         outcome: Derived,
     }
     before 6 => Payment::with_failure_attributed

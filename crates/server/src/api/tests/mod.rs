@@ -203,6 +203,7 @@ fn end((order, caller): (Order, oneshot::Sender<Answer>), state: PaymentState) {
         news: Default::default(),
         covered: false,
         taken_twice: None,
+        arrival_seal: None,
         cost: None,
         unconfirmed: None,
         outcome: Default::default(),
