@@ -21,6 +21,8 @@ mod limits;
 mod lost_business;
 mod lost_exits;
 mod lost_pieces;
+mod lost_receipts;
+mod lost_remittances;
 mod lost_spending;
 mod lost_window;
 mod old_history;

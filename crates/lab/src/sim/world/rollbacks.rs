@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::future::{join, join_all, try_join, try_join_all};
+use futures_util::future::{join, join_all, try_join_all, try_join3};
 use tallow_engine::{Doubt, Mode, Order, PaymentState, Reply, Request};
 use tallow_journal::backup::Extent;
 use tallow_ledger::Order::Move;
@@ -19,6 +19,8 @@ use super::backups::Vault;
 use super::desk::reply;
 use super::lost_exits::{self, LostExit};
 use super::lost_pieces::Pieces;
+use super::lost_receipts::credit_after_repeat;
+use super::lost_remittances::{Bureau, LostRemittances};
 use super::lost_spending::LostSpending;
 use super::lost_window::LostWindow;
 use super::old_history;
@@ -89,6 +91,7 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
     // Whether each has a copy to go back to. An acceptance is final, so one from before it does not count.
     let mut has_copy = BTreeMap::from_iter(stage.act.put_back.iter().map(|it| (*it, false)));
     let (mut pieces, mut spending) = (Vec::new(), LostSpending::default());
+    let (mut bureaus, mut remittances) = (BTreeMap::new(), Vec::new());
     while !stage.is_over() {
         stage.sleep(stage.millis(&[100, 1_000, 3_000, 6_000])).await;
         let process = stage.one_of(&stage.act.put_back);
@@ -111,21 +114,28 @@ async fn put_back_in_turn(stage: &Stage, vault: Option<&Vault<'_>>, contacts: &C
             }
         } else if has_copy[&process] {
             pieces.extend(Pieces::send(stage, process).await);
+            let lost = match bureaus.remove(&process) {
+                Some(bureau) => Some(Bureau::transact(bureau, stage).await),
+                None => None,
+            };
             contacts.note_loss(stage, process);
-            spending.count_during(stage, process, put_back(stage, process, contacts)).await?;
+            spending.count_during(stage, process, put_back(stage, process, contacts, lost.as_ref())).await?;
+            remittances.extend(lost);
         } else {
+            bureaus.extend(Bureau::open(stage, process).await.map(|it| (process, it)));
             copies_of(stage, process).into_iter().for_each(|instance| stage.mesh().copy_disk(instance));
         }
         has_copy.entry(process).and_modify(|has| *has = !*has);
     }
     let pieces = try_join_all(pieces.into_iter().map(|it| it.follow(stage)));
+    let remittances = try_join_all(remittances.into_iter().map(|it| it.follow(stage)));
     let mend = async {
         contacts.vouch_where_needed(stage).await?;
         try_join_all((0..stage.plan().nodes.len()).map(|node| take_back_surplus(stage, node))).await?;
         spending.write_off(stage).await;
         Ok(())
     };
-    try_join(pieces, mend).await.map(drop)
+    try_join3(pieces, remittances, mend).await.map(drop)
 }
 
 /// As the manual says. Until then the node spends none of it, while the treasury counts it as the node's.
@@ -195,7 +205,12 @@ async fn destroy(stage: &Stage, vault: &Vault<'_>, window: Option<LostWindow>) -
     Ok(())
 }
 
-async fn put_back(stage: &Stage, process: Process, contacts: &Contacts) -> Result<()> {
+async fn put_back(
+    stage: &Stage,
+    process: Process,
+    contacts: &Contacts,
+    lost: Option<&LostRemittances>,
+) -> Result<()> {
     let must_notice = match process {
         Process::Node(node) => stage.once_in(2) && has_told_its_hubs(stage, node).await?,
         _ => false,
@@ -222,7 +237,11 @@ async fn put_back(stage: &Stage, process: Process, contacts: &Contacts) -> Resul
         contacts.note_loss(stage, process);
     }
     accept_loss(stage, process, None).await?;
-    finish(stage, process).await?;
+    match lost {
+        Some(lost) => lost.repeat_around(stage, finish(stage, process)).await?,
+        None => finish(stage, process).await?,
+    }
+    credit_after_repeat(stage, process).await?;
     lost_exits::decide_all(stage, process).await?;
     lost_exits::end_repeats(stage, process).await
 }
