@@ -256,7 +256,13 @@ impl Deposit {
         let view = credit.map_err(|error| explain_with_key(error, &new.key))?;
         node.format.show(&view, |CreditView { credit, reversed }| {
             let what = format!("{} {} to {}", credit.amount, credit.method, credit.account);
-            if *reversed { format!("The credit of {what} was reversed") } else { format!("Credited {what}") }
+            if *reversed {
+                format!("The credit of {what} was reversed")
+            } else if credit.amount == Total::ZERO {
+                format!("{} already has it, since it was paid again. The first payment is now in `tallow review list`", credit.account)
+            } else {
+                format!("Credited {what}")
+            }
         })?;
         if view.reversed {
             return Err(Exit::Refused.because("nothing was credited: give a new key to credit it again"));

@@ -1,4 +1,4 @@
-//! Backups, and restores by `backups.md` after every machine is destroyed.
+//! Backups, and restores by the guides after every machine is destroyed.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -17,6 +17,8 @@ use crate::world::{World, eventually};
 
 const MOST_LOST_MS: u64 = 15_000;
 
+const PAGES: [&str; 3] = ["backups", "restoring", "restoring-a-hub"];
+
 fn with_folder() -> World {
     let mut world = World::after_the_guide();
     world.set_variable("STORE", world.path("store").to_str().unwrap());
@@ -24,12 +26,12 @@ fn with_folder() -> World {
 }
 
 fn set_up(world: &mut World) -> Guide {
-    let mut guide = Guide::open("backups");
+    let mut guide = Guide::open_in_turn(&PAGES);
     for (operator, example) in [("alice", "alice.example:7700"), ("hub", "hub.example:7700")] {
         let config = fs::read_to_string(world.path(operator).join("tallow.toml")).unwrap();
         guide.place(example, config.parse::<toml::Table>().unwrap()["process"]["listen"].as_str().unwrap());
     }
-    assert!(guide.follow_until(world, "## Restore").contains("add up"));
+    assert!(guide.follow_until(world, "# Restoring a node").contains("add up"));
     guide
 }
 
@@ -120,7 +122,7 @@ fn a_destroyed_node_comes_back(mut world: World) {
     let confirmed = destroy_under_load(&mut world, "alice", |_| ());
     let destroyed_at = wall_time().0;
 
-    assert!(guide.follow_until(&mut world, "`restore` fetches").contains("The loss runs from"));
+    assert!(guide.follow_until(&mut world, "## 2. Start").contains("The loss runs from"));
     // Bob's payment pointer, on loopback, stands for a receiver outside Tallow.
     world.edit("alice/tallow.toml", |it| it.replace("[api]", "[api]\nprivate_pointers = true"));
     assert!(guide.follow_until(&mut world, "Look again").contains("what was confirmed from"));
@@ -148,7 +150,7 @@ fn a_destroyed_node_comes_back(mut world: World) {
     world.set_variable("LOSS", lane(&world, "alice")["loss"].as_str().unwrap());
     world.set_variable("OWED", lane(&world, "bob")["counters"]["owed"].as_str().unwrap());
     println!("the lane lost {} KES", world.variable("LOSS"));
-    guide.follow_until(&mut world, "When all is settled");
+    guide.follow_until(&mut world, "## 5. Finish");
     let (arrived, interrupted) = (total(&world.balance("bob")), payroll(&world, confirmed.len()));
     (0..confirmed.len()).for_each(|number| drop(world.run("alice", &payroll(&world, number))));
     let exit = match arrived - total(&"5027.50".into()) - paid(confirmed.len()) {
@@ -162,7 +164,7 @@ fn a_destroyed_node_comes_back(mut world: World) {
     eventually("Alice has lost nothing", || world.json("alice", "tallow books")[0]["equity"] == "100.00");
 
     assert_eq!(world.json("bob", "tallow balance --account shop")["balances"], serde_json::json!([]));
-    assert!(guide.follow_until(&mut world, "## Restore a hub").contains("The restore is finished"));
+    assert!(guide.follow_until(&mut world, "# Restoring a hub").contains("The restore is finished"));
     world.run("alice", &format!("{interrupted} --retry-failed"));
     assert_eq!(total(&world.balance("bob")), total(&"5027.50".into()) + paid(confirmed.len() + 1));
     assert_eq!(total(&world.balance("alice")), total(&"4972.50".into()) - paid(confirmed.len() + 1));
@@ -220,7 +222,7 @@ fn restore_hub(loses_withdrawal: bool) {
     });
     let destroyed_at = wall_time().0;
 
-    guide.skip_to("## Restore a hub");
+    guide.skip_to("# Restoring a hub");
     assert!(guide.follow_until(&mut world, "Its nodes make").contains("what was confirmed from"));
     lost_window(&world, "hub", destroyed_at);
     let withdraw = "tallow ledger withdraw $ALICE_INVITE 30 KES --key cash";
@@ -281,11 +283,11 @@ fn what_left_tallow_just_before_both_ends_were_destroyed_does_not_leave_again() 
     ["alice", "hub"].into_iter().for_each(|operator| destroy(&mut world, operator));
 
     let mut hubs_guide = guide.clone();
-    hubs_guide.skip_to("## Restore a hub");
+    hubs_guide.skip_to("# Restoring a hub");
     hubs_guide.follow_until(&mut world, "Its nodes make");
-    guide.follow_until(&mut world, "`restore` fetches");
+    guide.follow_until(&mut world, "## 2. Start");
     allow_pointers(&world);
-    guide.follow_until(&mut world, "## Settle");
+    guide.follow_until(&mut world, "## 3. Settle");
     ["alice", "hub"].into_iter().for_each(|operator| drop(world.run(operator, "tallow restore --finish")));
     world.output_of("alice", &outside);
     await_output(&world, "alice", &format!("{withdrawal} --json"), "paid");
@@ -315,10 +317,10 @@ fn a_takeover_goes_on_with_the_backup() {
     (10..20).for_each(|number| drop(world.run("alice", &payroll(&world, number))));
     await_point(&world, "alice");
     assert_eq!(journal(&world, "alice")["backup"]["objects_lost"], 0);
-    let mut guide = Guide::open("backups");
-    guide.skip_to("## Restore");
+    let mut guide = Guide::open_in_turn(&PAGES);
+    guide.skip_to("# Restoring a node");
     destroy(&mut world, "alice");
-    guide.follow_until(&mut world, "## Settle");
+    guide.follow_until(&mut world, "## 3. Settle");
     assert_eq!(world.balance("alice"), "3972.50");
 }
 
@@ -399,7 +401,7 @@ fn kills_while_a_point_is_stored_lose_nothing() {
     }
     await_point(&world, "alice");
     destroy(&mut world, "alice");
-    guide.follow_until(&mut world, "## Settle");
+    guide.follow_until(&mut world, "## 3. Settle");
     assert_eq!(world.balance("alice"), "4172.50");
 }
 
@@ -428,7 +430,7 @@ fn old_or_empty_books_do_not_start_beside_a_later_backup() {
 
     // Alice leaves the restore out.
     destroy(&mut world, "alice");
-    guide.follow_until(&mut world, "`restore` fetches");
+    guide.follow_until(&mut world, "## 2. Start");
     fs::remove_dir_all(world.path("alice/data")).unwrap();
     lines.iter().filter(|line| line.contains("mirror")).for_each(|line| world.start("alice", line));
     assert!(world.fail("alice", "tallow node", 1).contains("the backup holds confirmed records"));

@@ -23,8 +23,13 @@ pub struct Guide {
 
 impl Guide {
     pub fn open(name: &str) -> Self {
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../docs/guides/{name}.md"));
-        let text = fs::read_to_string(path).unwrap();
+        Self::open_in_turn(&[name])
+    }
+
+    /// For pages that lead to each other.
+    pub fn open_in_turn(names: &[&str]) -> Self {
+        let path = |name| Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../docs/guides/{name}.md"));
+        let text = String::from_iter(names.iter().map(|name| fs::read_to_string(path(name)).unwrap()));
         let mut addresses = BTreeMap::new();
         let words = text.split_inclusive(char::is_whitespace).map(|word| match word.trim_end() {
             host if host.ends_with(".example:7700") => {
