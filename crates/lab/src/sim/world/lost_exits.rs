@@ -30,17 +30,20 @@ struct Charge {
     jumped: Duration,
     starts: u32,
     attempts: u32,
-    gave_up: bool,
+    /// It has left the list since, or was refused after a try.
+    was_taken: bool,
 }
 
 impl Charge {
     /// Whether the node took the charge, and a fault since then outlasted the payment's timeout.
-    fn has_run_out(&self, stage: &Stage, process: Process, payment: &Payment) -> bool {
+    fn has_run_out(&self, stage: &Stage, node: usize, payment: &Payment) -> bool {
+        let process = Process::Node(node);
         // That count begins 10 s before the time that it is given.
-        let had_fault =
-            stage.starts(process) != self.starts || stage.faults_since(process, self.at + 10 * SECOND) > 0;
+        let had_fault = stage.starts(process) != self.starts
+            || stage.faults_since(process, self.at + 10 * SECOND) > 0
+            || stage.had_store_trouble(node, self.at);
         let waited = stage.now() - self.at + (stage.jumped() - self.jumped);
-        let has_tried = self.gave_up || payment.attempts > self.attempts;
+        let has_tried = self.was_taken || payment.attempts > self.attempts;
         had_fault && has_tried && waited >= payment.order.timeout_s * SECOND
     }
 }
@@ -106,17 +109,18 @@ impl LostExit {
             let (at, jumped, starts) = (stage.now(), stage.jumped(), stage.starts(process));
             let id = before.order.decision_id();
             let answer = stage.insist(self.node, Request::Decide { id, ruling: CHARGE }).await?;
-            let gave_up = answer.is_err_and(|it| it.to_string().contains("could not be made again"));
-            anyhow::Ok(Charge { at, jumped, starts, attempts: before.attempts, gave_up })
+            let was_taken = answer.is_err_and(|it| it.to_string().contains("could not be made again"));
+            anyhow::Ok(Charge { at, jumped, starts, attempts: before.attempts, was_taken })
         };
         let mut charged = charge(&payment).await?;
         if self.receipt.is_some() {
             let look = async || {
                 let is_listed = undecided(stage, self.node).await?.iter().any(|it| it.order == payment.order);
                 let payment = stage.read_payment(self.node, customer(), &self.key).await?;
+                charged.was_taken |= !is_listed;
                 if is_listed {
                     ensure!(
-                        charged.has_run_out(stage, process, &payment),
+                        charged.has_run_out(stage, self.node, &payment),
                         "a charged repeat is still listed: {payment:?}"
                     );
                     charged = charge(&payment).await?;
@@ -181,8 +185,16 @@ pub async fn decide_all(stage: &Stage, process: Process) -> Result<()> {
     let mut refusals = Vec::new();
     for payment in &payments {
         let ruling = if stage.once_in(3) { CHARGE } else { Ruling::Send };
-        let answer = stage.insist(node, Request::Decide { id: payment.order.decision_id(), ruling }).await?;
-        refusals.extend(answer.err());
+        loop {
+            let jumped = stage.jumped();
+            let answer =
+                stage.insist(node, Request::Decide { id: payment.order.decision_id(), ruling }).await?;
+            // A jump can use up the time of one that is made again, which is then rightly listed again.
+            if answer.is_ok() || stage.jumped() - jumped < payment.order.timeout_s * SECOND {
+                refusals.extend(answer.err());
+                break;
+            }
+        }
         stage.count("outside payments decided after a restore");
     }
     let left = list().await?.into_iter().find(|it| payments.iter().any(|old| old.order == it.order));
