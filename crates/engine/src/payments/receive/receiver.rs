@@ -116,8 +116,10 @@ impl Payments {
         if may_be_credited {
             needs.refundable(cx, to.account, Id { bytes: key });
         }
-        let may_be_claimed =
-            may_be_credited && sender_of(destination) == Some(self.secrets.preparer.own_key());
+        let is_from_home = may_be_credited && sender_of(destination) == Some(self.secrets.preparer.own_key());
+        // Its sender has been restored too, and both may have lost it.
+        let may_repeat = in_series.is_some_and(|(it, _)| it.may_be_old) && !is_from_home;
+        let may_be_claimed = may_be_credited && (is_from_home || may_repeat);
         if may_be_claimed {
             self.claims_row(to.account, Id { bytes: key }).inspect(|row| _ = needs.row(cx, *row));
         }
@@ -187,9 +189,7 @@ impl Payments {
         {
             check_not_credited(cx, (Id { bytes: key }, &receipt), &opened.terms)?;
         }
-        // Both ends may have lost it. Only the operator's credit can show that, and it may come until the finish.
-        let may_repeat =
-            in_series.is_some_and(|(it, from)| it.may_be_old && from != self.secrets.preparer.own_key());
+        // Only the operator's credit can show that it had arrived, and that may come until the finish.
         if may_repeat && self.restore.is_restoring() && opened.terms.value == Amount::ZERO && !was_closed {
             let cause = "the receiver has been restored too, and says what has arrived once its operator has finished";
             return Err(Rejection::new(Code::T99_APPLICATION_ERROR, cause));
@@ -283,6 +283,9 @@ impl Payments {
                         host.screen_payout(cx, to.account, Id { bytes: key });
                     }
                     if is_withheld && may_be_claimed {
+                        if may_repeat && self.restore.is_restoring() {
+                            self.restore.expect_takers(cx, key);
+                        }
                         self.keep_for_claims(cx, host, to.account, Id { bytes: key });
                     }
                 }
