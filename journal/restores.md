@@ -54,6 +54,24 @@ A try to the node itself has nobody to ask, since its receipt was lost with it. 
 After the finish, a try to the node itself [waits for the operator](bugs/late-local-try-is-paid-beside-its-retry.md) while an exit may be missing. So does the repeat of [a payment to it that the backup had under way](bugs/inherited-local-payment-fails-for-good.md).
 Once the operator has charged one, [it is made or stays listed](bugs/freeze-fails-charged-local-repeat.md), and never fails.
 
+## Letting what stays within the node wait for the backup
+
+Most of the special cases are for payments within one node, whose receipt is lost with them. So one rule was tried in their place: **what nobody outside the site has seen waits for the backup.** [The patch](restores-local-waits.patch) makes the answer to a local payment, cancel or return, and to an approval, wait as that to a freeze does. It is not taken.
+
+These are from one client in turn on two nodes, with a folder as the store, on a busy machine and at the first level of optimisation. Each is the median of a run, for three runs in turn.
+
+| | As it is | With the rule |
+|---|---|---|
+| A remittance between two nodes | 48, 48, 48 ms | 48, 48, 48 ms |
+| A payment within one node | 23, 23, 23 ms | 248, 247, 249 ms |
+| The same while the store is down | 200 | 503 |
+
+- It costs a remittance between two nodes nothing. But it makes a local payment ten times as slow, and a dead store then stops it, which the manual of 0.5 rules out.
+- It replaces no code. The window is as open as before after `backup off`, `--accept-older` and `--without-backup`, with an old copy of the store, and with any backup of an earlier release. Restored books cannot tell most of these from an ordinary restore. RULE_C_SCRIPTS
+- It holds back only the answer. The payee's balance, its events and a look-up by key show the payment at once. To hold those back too would put the store in the way of every read.
+
+What was built instead is narrower: [a refused step is noted, and holds later](bugs/take-repeated-after-charge-is-forgotten.md), and [the outcome does not depend on which of two operators acts first](bugs/both-ends-restored-pay-twice-unnoticed.md).
+
 ## Limits
 
 These take a false word from the operator, or a repeat that the guide rules out:

@@ -35,6 +35,7 @@ const EARLIER_FRAME: u8 = 0x7e;
 const VOUCHER_FRAME: u8 = 0x7f;
 const COUNTED_FRAME: u8 = 0x80;
 const ARRIVAL_FRAME: u8 = 0x81;
+const OLD_RETURN_FRAME: u8 = 0x82;
 
 /// What one bundle is. Its first part carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +74,9 @@ pub(super) struct Terms {
     /// For what has come back of that.
     #[serde(skip)]
     pub voucher: Option<Box<Voucher>>,
+    /// It is a return that its sender's lost books may have made already. An empty frame says so.
+    #[serde(skip)]
+    pub may_be_old_return: bool,
     #[serde(skip)]
     pub in_series: Option<Try>,
     #[serde(skip)]
@@ -222,6 +226,7 @@ impl Envelope {
             .chain(terms.and_then(|terms| terms.pieces).map(|pieces| frame(PIECES_FRAME, &pieces)))
             .chain(terms.and_then(|terms| terms.recall).map(|recall| frame(RETURN_FRAME, &recall)))
             .chain(terms.and_then(|terms| terms.voucher.as_ref()).map(|it| frame(VOUCHER_FRAME, it)))
+            .chain(terms.filter(|terms| terms.may_be_old_return).map(|_| frame(OLD_RETURN_FRAME, &())))
             .chain(terms.and_then(|terms| terms.in_series).map(|it| frame(TRY_FRAME, &it)))
             .chain(terms.and_then(|terms| terms.mark).map(|it| frame(MARK_FRAME, &it)))
             .chain(terms.and_then(|terms| terms.counted).map(|it| frame(COUNTED_FRAME, &it)))
@@ -325,6 +330,7 @@ pub(super) fn terms_of(packet: &Packet) -> Option<Terms> {
         pieces: contents(packet, PIECES_FRAME),
         recall: contents(packet, RETURN_FRAME),
         voucher: contents(packet, VOUCHER_FRAME),
+        may_be_old_return: contents::<()>(packet, OLD_RETURN_FRAME).is_some(),
         in_series: contents(packet, TRY_FRAME),
         mark: contents(packet, MARK_FRAME),
         counted: contents(packet, COUNTED_FRAME),

@@ -165,6 +165,11 @@ impl RestoreState {
         self.restore.and_then(|it| it.finished_at).is_some_and(|at| time >= at)
     }
 
+    /// Whether the lost books may have had what began at this time, and repeats of what they did with it may still come.
+    pub fn may_have_had(&self, now: WallTime, began: WallTime) -> bool {
+        self.expects_repeats(now) && !self.is_after_finish(began)
+    }
+
     pub fn was_asked_before_finish(&self) -> bool {
         self.restore.is_some() && self.repeats_end().is_none()
     }

@@ -262,7 +262,8 @@ pub(crate) struct Progress {
     /// The largest that its receiver has given.
     pub voucher: Option<Box<Voucher>>,
     pub repeat: Repeat,
-    /// It was asked for after a restore was finished, and from then on no more repeats are expected.
+    /// It was asked for after a restore was finished, and from then on no more repeats are expected. A return has
+    /// this only if the lost books may have made it.
     pub repeats_end: Option<WallTime>,
     /// When it stops trying, for a start that still has that clock. The wall clock may have stepped by then.
     pub deadline: Option<BootTime>,

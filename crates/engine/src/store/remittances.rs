@@ -61,7 +61,7 @@ pub(crate) struct Recourse {
     pub is_awaited: bool,
     /// What has come back, and is in the node's own account.
     pub waiting: Total,
-    /// The part of that which a restore had lost, and a voucher has shown.
+    /// The part of that which a restore had lost, as a voucher has shown, or may have lost at both ends.
     pub recovered: Total,
     /// The part of a charged doubt that its receiver says never arrived.
     pub unarrived: Total,

@@ -154,8 +154,15 @@ impl Payments {
             .terms
             .recall
             .and_then(|it| self.returnable(cx, (&sender_of(destination)?, to), &it))
-            .filter(|(key, payment)| !self.awaits_word(key, payment))
-            .map(|(key, _)| key);
+            .filter(|(key, payment)| !self.awaits_word(key, payment));
+        // Both ends may have lost this return, and the operator has until the finish to credit it.
+        let may_repeat_return = opened.terms.may_be_old_return
+            && !is_from_home
+            && returned.as_ref().is_some_and(|(_, it)| self.restore.may_have_had(cx.now.wall, it.at));
+        if may_repeat_return && would_begin && self.restore.is_restoring() {
+            return Err(awaits_finish());
+        }
+        let returned = returned.map(|(key, _)| key);
         if let Some((payment, recall)) = returned.zip(opened.terms.recall) {
             self.count_lost_return(cx, host, (payment, recall.id), opened.terms.voucher.as_deref());
         }
@@ -191,8 +198,7 @@ impl Payments {
         }
         // Only the operator's credit can show that it had arrived, and that may come until the finish.
         if may_repeat && self.restore.is_restoring() && opened.terms.value == Amount::ZERO && !was_closed {
-            let cause = "the receiver has been restored too, and says what has arrived once its operator has finished";
-            return Err(Rejection::new(Code::T99_APPLICATION_ERROR, cause));
+            return Err(awaits_finish());
         }
         let is_apart =
             receipt.short && (pieces.is_some() || returned.is_none() && receipt.apart > Total::ZERO);
@@ -268,7 +274,9 @@ impl Payments {
         if is_news {
             let credit = if verdict == Verdict::Taken { credit } else { Amount::ZERO };
             match (returned, piece) {
-                (Some(payment), _) => self.take_return(cx, host, payment, (key, receipt), credit),
+                (Some(payment), _) => {
+                    self.take_return(cx, host, payment, (key, receipt), (credit, may_repeat_return))
+                }
                 (_, Some(it)) if !receipt.closed => {
                     self.gather(cx, host, (key, receipt), (passage.upstream.party(), it), credit)
                 }
@@ -409,6 +417,11 @@ fn check_not_credited(
         receipt.method
     );
     Err(Rejection::new(Code::T99_APPLICATION_ERROR, &cause))
+}
+
+fn awaits_finish() -> Rejection {
+    let cause = "the receiver has been restored too, and answers for this once its operator has finished";
+    Rejection::new(Code::T99_APPLICATION_ERROR, cause)
 }
 
 fn unexpected() -> Rejection {

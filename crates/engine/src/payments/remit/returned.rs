@@ -240,20 +240,22 @@ impl Payments {
         }
     }
 
-    /// A try of the return of the payment with this key has brought `credit`, or has been closed.
+    /// A try of the return of the payment with this key has brought `credit`, or has been closed. `may_repeat` says that the
+    /// lost books of both ends may have had it.
     pub(in crate::payments) fn take_return(
         &mut self,
         cx: &mut Context<'_>,
         host: &mut Host<'_>,
         key: EntryKey,
         (id, receipt): (EntryKey, Receipt),
-        credit: Amount,
+        (credit, may_repeat): (Amount, bool),
     ) {
         let (has_ended, has_brought) = (receipt.closed, receipt.delivered > Total::ZERO);
         host.parts.accounts.book_apart(cx, (id, receipt), credit);
         let payment = ended(cx, &key);
         let before = self.recourse_of(cx, &key, &payment);
-        let recourse = Recourse { is_awaited: true, waiting: before.waiting + credit, ..before };
+        let recovered = if may_repeat { before.recovered + credit } else { before.recovered };
+        let recourse = Recourse { is_awaited: true, waiting: before.waiting + credit, recovered, ..before };
         if has_brought && recourse.waiting > Total::ZERO {
             self.await_or_restore(cx, host, (key, payment), recourse, has_ended);
         }

@@ -129,14 +129,20 @@ impl Payments {
         let mut needs = Needs::default();
         let mut is_used = |key| needs.row(cx, key) && cx.journal.find(&key).is_some();
         let order = (tries + 1..).map(order).find(|order| !is_used(order.entry_key()));
-        if needs.is_in_store() || awaits_voucher(cx, id.bytes) {
+        if needs.is_in_store()
+            || awaits_voucher(cx, id.bytes)
+            || self.restore.was_restored() && Needs::awaits_receipt(cx, id.bytes)
+        {
             return self.remittances.returns.pause(cx.now.time, id.bytes);
         }
         let order = Order { minimum, mode: Mode::Auto, ..order.expect("keys do not run out") };
         let (key, recall) = (order.entry_key(), Some(Box::new(Recall { id, ticket: origin.ticket })));
         let voucher = kept_voucher(id.bytes).find(cx).map(Box::new);
-        let mut sending =
-            Box::new(Sending::new(Progress { recall, voucher, ..Progress::new(order, None, cx.now.wall) }));
+        let may_repeat =
+            self.restore.was_restored() && self.restore.may_have_had(cx.now.wall, receipt(cx, id).at);
+        let repeats_end = self.restore.repeats_end().filter(|_| may_repeat);
+        let progress = Progress { recall, voucher, repeats_end, ..Progress::new(order, None, cx.now.wall) };
+        let mut sending = Box::new(Sending::new(progress));
         self.take_on(cx, host, key, &mut sending);
         self.advance(cx, host, sending);
     }

@@ -319,6 +319,7 @@ impl Progress {
                 timeout_s: order.timeout_s,
             }),
             recall: self.recall.as_deref().copied(),
+            may_be_old_return: self.recall.is_some() && self.repeats_end.is_some(),
             voucher: self.recall.as_ref().and_then(|_| self.voucher.clone()),
         };
         let parts = u64::from(attempt.parts);

@@ -1,0 +1,57 @@
+"""Both ends lose the return of a remittance. The sender's operator credits its customer, and the receiver sends it back again.
+
+The customer must have it once, and a review must hold the second return. With --late the receiver finishes before that credit.
+In the control the operator credits nothing, and the second return is the customer's.
+"""
+
+import sys
+import time
+
+from firm import open_account, pay
+from frame import run
+from operators import Network, carries, need, within
+from releases import open_bureau
+from restores import back_up_once, restore_site
+
+
+def case(net: Network, control: bool) -> tuple[bool, str]:
+    a, b = net.line(2)
+    open_account(a, "amina", "20")
+    need("the way back", lambda: b.pay(a.address, "50").complete)
+    # One that names a payee cannot be returned until its sender has finished.
+    payee = None if "--late" in sys.argv else {"name": "Bruno Otieno"}
+    id = pay(a, "amina", "k", open_bureau(b), "20", mode="atomic", payee=payee)["id"]
+    give_back = ("remittance", "return", id, "--account", "bureau", "--reason", "unknown payee")
+    for node in (a, b):
+        back_up_once(node)
+    b.must(*give_back)
+    need("the first return", lambda: a.balance("amina") == 20, 60)
+    a.stop()
+    for node in (b, a):
+        restore_site(node)
+        node.must("token", "reset")
+    need("the link", lambda: carries(a, b) and carries(b, a), 60)
+
+    def send_back_again() -> None:
+        b.must("restore", "--finish")
+        need(
+            "the return's repeat",
+            lambda: b.run(*give_back).code == 0 or b.run("review", "return", id, "-a", "bureau").code == 0,
+            90,
+        )
+
+    if "--late" in sys.argv:
+        send_back_again()
+        time.sleep(3)
+    if not control:
+        a.must("deposit", "20", "USD", "--account", "amina", "--key", "lost-1")
+    a.must("restore", "--finish")
+    if "--late" not in sys.argv:
+        send_back_again()
+    within(90, lambda: a.get("/v1/accounts/amina/payments/k")["outcome"] == "back")
+    seen = a.balance("amina"), [it["amount"] for it in a.get("/v1/reviews")["reviews"]]
+    expected = 20, [] if control else ["20.00"]
+    return seen == expected, f"expected amina's balance and the reviews to be {expected}; saw {seen}"
+
+
+run(case)
