@@ -67,7 +67,7 @@ These are from one client in turn on two nodes, with a folder as the store, on a
 | The same while the store is down | 200 | 503 |
 
 - It costs a remittance between two nodes nothing. But it makes a local payment ten times as slow, and a dead store then stops it, which the manual of 0.5 rules out.
-- It replaces no code. The window is as open as before after `backup off`, `--accept-older` and `--without-backup`, with an old copy of the store, and with any backup of an earlier release. Restored books cannot tell most of these from an ordinary restore. RULE_C_SCRIPTS
+- It replaces no code. The window is as open as before after `backup off`, `--accept-older` and `--without-backup`, with an old copy of the store, and with any backup of an earlier release. Restored books cannot tell most of these from an ordinary restore. With this rule alone, the scripts of the forgotten take and of the contested review still failed, and eight of twelve other cases of local payments could no longer be set up.
 - It holds back only the answer. The payee's balance, its events and a look-up by key show the payment at once. To hold those back too would put the store in the way of every read.
 
 What was built instead is narrower: [a refused step is noted, and holds later](bugs/take-repeated-after-charge-is-forgotten.md), and [the outcome does not depend on which of two operators acts first](bugs/both-ends-restored-pay-twice-unnoticed.md).
