@@ -259,7 +259,10 @@ impl Deposit {
             if *reversed {
                 format!("The credit of {what} was reversed")
             } else if credit.amount == Total::ZERO {
-                format!("{} already has it, since it was paid again. The first payment is now in `tallow review list`", credit.account)
+                format!(
+                    "It was paid again, and {} keeps that. The first payment is now a review of `_node`",
+                    credit.account
+                )
             } else {
                 format!("Credited {what}")
             }
