@@ -27,6 +27,8 @@ pub struct Progress {
     pub outages: Vec<Range<Duration>>,
     /// By sender and number: the payments that have no final answer.
     open: BTreeMap<(usize, u64), Payment>,
+    /// Why each of those was first sent again, if it was.
+    setbacks: BTreeMap<(usize, u64), String>,
     /// These wait to learn whether the machines of their receiver and hubs were running when they were due.
     uncounted: VecDeque<(Payment, Ending)>,
 }
@@ -59,6 +61,11 @@ impl Progress {
         self.open.values().copied()
     }
 
+    /// Its client has to send it again.
+    pub fn put_off(&mut self, payment: &Payment, cause: &str) {
+        self.setbacks.entry(payment.id()).or_insert_with(|| cause.into());
+    }
+
     /// Takes a node's final answer.
     pub fn answered(&mut self, mesh: &Mesh, payment: Payment, told: &tallow_engine::Payment) {
         let at = mesh.clock.now();
@@ -68,6 +75,7 @@ impl Progress {
         let code = failure.map(|failure| failure.code.clone()).unwrap_or_default();
 
         let cost_ppm = mesh.market.cost_ppm(&mesh.plan, &payment, told.sent, told.delivered);
+        let setback = self.setbacks.remove(&payment.id()).filter(|_| told.state == PaymentState::Complete);
         let fulfilled = payment.packets_in(told);
         self.end(
             payment,
@@ -75,7 +83,7 @@ impl Progress {
                 at,
                 fulfilled,
                 code: Some(code),
-                cause: cause_of(told).into(),
+                cause: setback.unwrap_or_else(|| cause_of(told).into()),
                 hops: told.hops.into(),
                 sealed: told.packets,
                 cost_ppm,
@@ -101,6 +109,7 @@ impl Progress {
 
     fn end(&mut self, payment: Payment, ending: Ending) {
         self.open.remove(&payment.id());
+        self.setbacks.remove(&payment.id());
         self.uncounted.push_back((payment, ending));
     }
 
