@@ -32,6 +32,8 @@ pub struct Bundles {
     /// This life's orders of a fee, and the fees that their confirmations have put out of force.
     fee_orders: Vec<Ticket>,
     replaced_fees: Vec<Ppm>,
+    /// Until this life's first order, the record's fees are only those that the node may have.
+    is_fee_unknown: bool,
     /// `None` until the node's first step with this record.
     next_sweep: Option<Time>,
 }
@@ -50,6 +52,7 @@ impl Bundles {
             unmarked,
             fee_orders,
             replaced_fees,
+            is_fee_unknown: false,
             next_sweep,
         }
     }
@@ -213,7 +216,15 @@ impl Bundles {
         }
     }
 
+    pub fn presume_fees(&mut self, fees: Vec<Ppm>) {
+        self.is_fee_unknown = true;
+        self.record.set_fees(fees);
+    }
+
     pub fn order_fee(&mut self, ticket: Ticket, fee: Ppm) {
+        if std::mem::take(&mut self.is_fee_unknown) {
+            self.replaced_fees.extend(self.record.fees());
+        }
         self.fee_orders.push(ticket);
         self.record.set_fees([fees(&self.record, &self.first_fee), &[fee]].concat());
     }
@@ -638,6 +649,19 @@ mod tests {
         relay.send(1, 1, 1000);
         assert_eq!(relay.tally(1).wrong_fee, 0);
         relay.forward(1, 2, 1000, 1000);
+        assert_eq!(relay.tally(1).wrong_fee, 1);
+    }
+
+    #[test]
+    fn a_bundle_that_came_before_an_order_may_leave_late_with_a_fee_that_was_only_presumed() {
+        let mut relay = Relay::new(["USD@hub"; 2]);
+        relay.0.presume_fees(vec![Ppm(0), Ppm(1000)]);
+        relay.receive(1, 1, 1000);
+        relay.0.order_fee(Ticket(1), Ppm(1000));
+        relay.forward(1, 2, 2000, 1998);
+        relay.send(1, 1, 1000);
+        assert_eq!(relay.tally(1).wrong_fee, 0);
+        relay.forward(1, 3, 1000, 1000);
         assert_eq!(relay.tally(1).wrong_fee, 1);
     }
 

@@ -141,7 +141,7 @@ impl Witness {
     /// For one that knows nothing of its node's earlier lives. The node may have come to any of these fees, which are in
     /// the order of their setting.
     pub fn with_fees(mut self, fees: Vec<Ppm>) -> Self {
-        self.bundles.record.set_fees(fees);
+        self.bundles.presume_fees(fees);
         self
     }
 
