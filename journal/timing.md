@@ -17,6 +17,21 @@ well, and nothing of the client's wait: 360 of a remittance's 664 ms were "the r
 - **About 40,000 payments are followed,** however long the run is. The slowest 1% are then 400, and a followed remittance
   takes under 100 bytes of the records.
 
+## What it costs
+
+These are four pairs in turn of one `release` build, with 200 nodes on a quiet machine of 32 cores. Each figure is the CPU of all
+processes for one payment, in µs.
+
+| | Without | With `--timing` |
+|---|---|---|
+| 18,900 plain payments a second, one in 10 followed | 1,018, 1,037, 1,036, 1,045 | 1,026, 1,056, 1,036, 1,048 |
+| 2,850 whole remittances a second at a distance, one in 2 followed | 5,663, 5,768, 5,857, 6,122 | 5,659, 6,118, 6,225, 6,195 |
+| Seconds for which the machine's cores waited for its host, in those runs | 2, 4, 6, 37 | 1, 40, 165, 79 |
+
+Plain payments cost 0.5% more. The remittances' medians are 6% apart, but follow the host: at like waits (2 and 1; 37 and 40)
+they are within 0.1%. A debug build on three cores that also compiled showed 6 to 14%. In a profile of its worst pair, code that
+the timing never calls, such as AES, had grown by 11%, and the timing's own functions took 0.3%.
+
 ## Other options
 
 | Option | Why not |

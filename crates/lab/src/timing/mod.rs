@@ -5,7 +5,9 @@
 
 mod follower;
 mod journey;
+mod last;
 mod machines;
+mod statistics;
 mod table;
 mod text;
 mod waits;
@@ -14,7 +16,8 @@ pub use follower::{Follower, Note};
 pub use journey::Step;
 pub use machines::{Period, Stolen, Threads, Ticks, Usage};
 use serde::{Deserialize, Serialize};
-pub use table::{Limit, PhaseRow, Spread, Timing};
+pub use statistics::Spread;
+pub use table::{Limit, PhaseRow, Timing};
 use tallow_engine::business::Id;
 use tallow_journal::EntryKey;
 pub use text::Table;

@@ -1,24 +1,21 @@
 //! The figures of a timed run, from all its machines.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Seen;
 use super::journey::{Journey, Step, journeys};
-use super::machines::{Period, Threads, Ticks, Usage};
-use super::waits::Ending;
-use crate::plan::{Episode, Instance, Plan, Process, WARM_UP};
+use super::last::{LastMachine, busiest_threads, commonest, last_machines, traits};
+use super::machines::{Period, Threads, Ticks};
+use super::statistics::{Spread, at, grouped, mean, means, ms, per_s, quantile_ms, sorted};
+use crate::plan::{Instance, Plan, Process, WARM_UP};
 use crate::report::Histogram;
-use crate::scenario::Fault;
 
 /// The least that a commit or a hop takes on these machines is taken to be this quantile of the followed ones.
 const FLOOR: f64 = 0.001;
 /// The sender's, the receiver's, and the sender's again. A relay's can run beside those.
 const COMMITS_IN_TURN: f64 = 3.0;
-/// How many of the last machines, the busiest threads and the like are named.
-const NAMED: usize = 4;
 const MAX_POINTS: f64 = 120.0;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,14 +63,6 @@ pub struct PhaseRow {
     pub by_machine_ms: Spread,
 }
 
-/// What half of the machines, 90% of them, and all are at or under.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Spread {
-    pub half: f64,
-    pub most: f64,
-    pub last: f64,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CoreRow {
     pub role: String,
@@ -84,32 +73,12 @@ pub struct CoreRow {
     pub slices_per_payment: Option<f64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LastMachine {
-    pub machine: usize,
-    pub p99_ms: f64,
-    /// Where its own slowest tenth spent most.
-    pub longest_phase: Step,
-    /// Its clients' payments, over the mean of all machines.
-    pub load: f64,
-    pub stolen_share: Option<f64>,
-    pub idle_share: Option<f64>,
-    pub faults: Vec<String>,
-}
-
 /// The payments that were due from `s` until the next moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Moment {
     pub s: f64,
     /// In the order of the phases.
     pub mean_ms: Vec<f64>,
-}
-
-impl Spread {
-    pub fn of(values: impl Iterator<Item = f64>) -> Option<Self> {
-        let values = sorted(values);
-        Some(Self { half: at(&values, 0.5)?, most: at(&values, 0.9)?, last: at(&values, 1.0)? })
-    }
 }
 
 impl Timing {
@@ -241,129 +210,6 @@ fn core_rows(machines: &[(usize, Seen)], payments_per_s: f64) -> Vec<CoreRow> {
     rows
 }
 
-fn traits(plan: &Plan, machines: &[(usize, Seen)], groups: [&[Journey<'_>]; 2]) -> Vec<(String, [f64; 2])> {
-    let mut busiest = Vec::from_iter(0..plan.nodes.len());
-    busiest.sort_by(|&a, &b| plan.demand.sends[b].total_cmp(&plan.demand.sends[a]));
-    busiest.truncate(3);
-    let stolen =
-        machines.iter().filter_map(|(machine, seen)| Some((*machine, seen.usage.share(|it| it.stolen)?)));
-    let most_stolen = stolen.max_by(|a, b| a.1.total_cmp(&b.1)).filter(|_| machines.len() > 1).map(|it| it.0);
-    let met = |it: &Journey<'_>, node: usize, is_meant: fn(&Fault) -> bool| {
-        let (from, until) = (it.wait.payment.due, it.wait.payment.due + it.wait.took);
-        let mut episodes =
-            plan.instances_of(Process::Node(node)).flat_map(|it| plan.schedule.episodes_of(it));
-        episodes.any(|episode| episode.from < until && from < episode.until && is_meant(&episode.fault))
-    };
-    let is_outage = |fault: &Fault| matches!(fault, Fault::Kill(_) | Fault::Pause | Fault::Cut { .. });
-    let nodes = |it: &Journey<'_>| {
-        let ends = [it.wait.payment.sender, it.wait.payment.receiver];
-        Vec::from_iter(it.route.iter().map(|(node, _)| *node).chain(ends))
-    };
-    let row = |name: &str, of: &dyn Fn(&Journey<'_>) -> f64| (name.to_owned(), means(groups, of));
-    let share = |name, holds: &dyn Fn(&Journey<'_>) -> bool| row(name, &|it| percent(holds(it)));
-    let waited = |name, step| share(name, &|it| !it.time(step).is_zero());
-    vec![
-        row("Bundles sent", &|it| it.wait.bundles.into()),
-        row("Amount, USD", &|it| plan.home(it.wait.payment.sender).in_usd(it.wait.payment.amount())),
-        share("Did not arrive in full, %", &|it| it.wait.ending != Ending::Complete),
-        waited("Sent again by its client, %", Step::ClientRetries),
-        waited("Stopped to fetch a price, %", Step::Price),
-        waited("Waited for room on a lane, %", Step::Lane),
-        waited("Waited in another line, %", Step::Line),
-        share("From the three busiest senders, %", &|it| busiest.contains(&it.wait.payment.sender)),
-        share("An instance of its sender was down, %", &|it| met(it, it.wait.payment.sender, is_outage)),
-        share("An instance of its receiver was down, %", &|it| met(it, it.wait.payment.receiver, is_outage)),
-        share("Met a node with a limping instance, %", &|it| {
-            nodes(it).into_iter().any(|node| met(it, node, |fault| matches!(fault, Fault::Limp(_))))
-        }),
-        share("Met the machine whose host took most, %", &|it| {
-            nodes(it)
-                .into_iter()
-                .any(|node| Some(plan.placement.machine_of(Process::Node(node))) == most_stolen)
-        }),
-    ]
-}
-
-fn commonest(groups @ [_, slowest]: [&[Journey<'_>]; 2]) -> Vec<(String, [f64; 2])> {
-    let kinds: [fn(&Journey<'_>) -> Option<String>; 4] = [
-        |it| Some(format!("Refused: {}", it.wait.setback.as_ref()?)),
-        |it| Some(format!("From {}", it.wait.payment.ends()[0])),
-        |it| Some(format!("To {}", it.wait.payment.ends()[1])),
-        |it| {
-            let (node, _) = it.route.iter().max_by_key(|(_, held)| *held)?;
-            Some(format!("Its last bundle stayed longest in {}", Process::Node(*node)))
-        },
-    ];
-    let rows = |kind: fn(&Journey<'_>) -> Option<String>| {
-        let counts = grouped(slowest, kind).into_iter();
-        let mut names = Vec::from_iter(counts.filter_map(|(name, some)| Some((name?, some.len()))));
-        names.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
-        names.into_iter().take(NAMED).map(move |(name, _)| {
-            let shares = means(groups, |it| percent(kind(it).as_ref() == Some(&name)));
-            (name, shares)
-        })
-    };
-    kinds.into_iter().flat_map(rows).collect()
-}
-
-fn last_machines(
-    plan: &Plan,
-    machines: &[(usize, Seen)],
-    journeys: &BTreeMap<usize, Vec<&Journey<'_>>>,
-) -> Vec<LastMachine> {
-    let usual = mean(journeys.values().map(|some| some.len() as f64));
-    let describe = |(machine, seen): &(usize, Seen)| {
-        let own = journeys.get(machine)?;
-        let slowest = &own[own.len() * 9 / 10..];
-        let episodes = plan.instances_on(*machine).flat_map(|it| plan.schedule.episodes_of(it));
-        let mut faults = Vec::from_iter(episodes.filter_map(|it| name_of(&it)).map(String::from));
-        faults.sort();
-        faults.dedup();
-        Some(LastMachine {
-            machine: *machine,
-            p99_ms: quantile_ms(&seen.waits.all_us, 0.99)?,
-            longest_phase: (Step::ALL.into_iter())
-                .max_by_key(|step| slowest.iter().map(|it| it.time(*step)).sum::<Duration>())?,
-            load: own.len() as f64 / usual,
-            stolen_share: seen.usage.share(|it| it.stolen),
-            idle_share: seen.usage.share(|it| it.idle),
-            faults,
-        })
-    };
-    let mut last = Vec::from_iter(machines.iter().filter_map(describe));
-    last.sort_by(|a, b| b.p99_ms.total_cmp(&a.p99_ms));
-    last.truncate(NAMED);
-    last
-}
-
-fn name_of(episode: &Episode) -> Option<&'static str> {
-    Some(match episode.fault {
-        // That is a standby which has yet to be started.
-        Fault::Kill(_) if episode.from.is_zero() => return None,
-        Fault::Kill(_) => "kills",
-        Fault::Pause => "pauses",
-        Fault::Cut { .. } => "cuts",
-        Fault::Limp(_) => "a limp",
-        Fault::Steal { .. } => "lost cores",
-        Fault::DiskSlow { .. } | Fault::DiskFull => "disks",
-        _ => return None,
-    })
-}
-
-fn busiest_threads(machines: &[(usize, Seen)]) -> Vec<(String, [f64; 2])> {
-    let mut all = Vec::new();
-    for (machine, Seen { usage, .. }) in machines {
-        for (instance, threads) in &usage.processes {
-            let shares =
-                [threads.main_ran, threads.main_waited].map(|it| 100.0 * per_s(usage, it).unwrap_or(0.0));
-            all.push((format!("{instance} on machine {machine}"), shares));
-        }
-    }
-    all.sort_by(|a, b| b.1[0].total_cmp(&a.1[0]));
-    all.truncate(2 * NAMED);
-    all
-}
-
 fn timeline(plan: &Plan, all: &[Journey<'_>]) -> Vec<Moment> {
     let step = (plan.scenario.traffic.seconds / MAX_POINTS).ceil();
     let points = grouped(all, |it| ((it.wait.payment.due - WARM_UP).as_secs_f64() / step) as u32);
@@ -372,47 +218,4 @@ fn timeline(plan: &Plan, all: &[Journey<'_>]) -> Vec<Moment> {
         mean_ms: Step::ALL.map(|step| mean(some.iter().map(|it| ms(it.time(step))))).into(),
     };
     points.into_iter().map(moment).collect()
-}
-
-/// Each group keeps the order.
-fn grouped<T, K: Ord>(items: &[T], key: impl Fn(&T) -> K) -> BTreeMap<K, Vec<&T>> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    items.iter().for_each(|item| groups.entry(key(item)).or_default().push(item));
-    groups
-}
-
-fn means(groups: [&[Journey<'_>]; 2], of: impl Fn(&Journey<'_>) -> f64) -> [f64; 2] {
-    groups.map(|group| mean(group.iter().map(&of)))
-}
-
-fn mean(values: impl ExactSizeIterator<Item = f64>) -> f64 {
-    let count = values.len().max(1);
-    values.sum::<f64>() / count as f64
-}
-
-fn sorted(values: impl Iterator<Item = f64>) -> Vec<f64> {
-    let mut values = Vec::from_iter(values);
-    values.sort_by(f64::total_cmp);
-    values
-}
-
-/// The least value that this share of all are at or under.
-fn at(sorted: &[f64], share: f64) -> Option<f64> {
-    sorted.get(((sorted.len() as f64 * share).ceil() as usize).saturating_sub(1)).copied()
-}
-
-fn quantile_ms(micros: &Histogram, share: f64) -> Option<f64> {
-    micros.quantile(share).map(|micros| micros as f64 / 1e3)
-}
-
-fn per_s(usage: &Usage, time: Duration) -> Option<f64> {
-    Some(time.as_secs_f64() / usage.seconds()).filter(|it| it.is_finite())
-}
-
-fn percent(holds: bool) -> f64 {
-    100.0 * f64::from(holds)
-}
-
-fn ms(time: Duration) -> f64 {
-    time.as_secs_f64() * 1e3
 }

@@ -4,8 +4,9 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::Stolen;
-use super::table::{CoreRow, LastMachine, Limit, PhaseRow, Spread, Timing};
+use super::last::LastMachine;
+use super::table::{CoreRow, Limit, PhaseRow, Timing};
+use super::{Spread, Stolen};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Table {
