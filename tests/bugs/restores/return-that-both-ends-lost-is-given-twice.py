@@ -7,7 +7,7 @@ In the control the operator credits nothing, and the second return is the custom
 import sys
 import time
 
-from firm import open_account, pay
+from firm import call, open_account, pay
 from frame import run
 from operators import Network, carries, need, within
 from releases import open_bureau
@@ -21,10 +21,9 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     # One that names a payee cannot be returned until its sender has finished.
     payee = None if "--late" in sys.argv else {"name": "Bruno Otieno"}
     id = pay(a, "amina", "k", open_bureau(b), "20", mode="atomic", payee=payee)["id"]
-    give_back = ("remittance", "return", id, "--account", "bureau", "--reason", "unknown payee")
     for node in (a, b):
         back_up_once(node)
-    b.must(*give_back)
+    b.must("remittance", "return", id, "--account", "bureau", "--reason", "unknown payee")
     need("the first return", lambda: a.balance("amina") == 20, 60)
     a.stop()
     for node in (b, a):
@@ -32,13 +31,15 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
         node.must("token", "reset")
     need("the link", lambda: carries(a, b) and carries(b, a), 60)
 
+    def has_begun_return() -> bool:
+        """The commands would wait for the money to arrive."""
+        call(b, "POST", f"/v1/accounts/bureau/remittances/{id}/returned", {"reason": "unknown payee"})
+        call(b, "POST", f"/v1/accounts/bureau/reviews/{id}/return?wait_s=0")
+        return bool(b.get(f"/v1/accounts/bureau/reviews/{id}")["state"] != "held")
+
     def send_back_again() -> None:
         b.must("restore", "--finish")
-        need(
-            "the return's repeat",
-            lambda: b.run(*give_back).code == 0 or b.run("review", "return", id, "-a", "bureau").code == 0,
-            90,
-        )
+        need("the return's repeat", has_begun_return, 90)
 
     if "--late" in sys.argv:
         send_back_again()
