@@ -114,7 +114,7 @@ lint() {
   on '*.sh' shellcheck
   on '*.py' ruff format --check
   on '*.py' ruff check
-  for program in tests/broken-rules tests/bugs/run.py tests/checker tests/docs tests/fixtures tests/layers tests/models; do
+  for program in tests/broken-rules tests/bugs/run.py tests/checker tests/docs tests/fixtures tests/layers tests/models tests/overload; do
     mypy --cache-dir target/mypy $program
   done
   tests/models/capital.py

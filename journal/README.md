@@ -35,6 +35,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [The random world](random-world.md) | All features and faults in one simulation, and which old fixes it catches |
 | [A bad hour](bad-hour.md) | Measuring bad payments, and what the third release scores |
 | [Surges](surges.md) | Keeping the node's window from learning a queue |
+| [Pressure](pressure.md) | Nodes that report their queues: why a first prototype lost, windows against granted rates, and a patch to carry on from |
 | [Marks](marks.md) | The commits of the way out, side by side |
 | [One seal](one-seal.md) | One seal for what shares a route and a fate |
 | [Delayed Fulfills](delayed-fulfills.md) | More time for a Fulfill that waits for a slow disk |

@@ -24,6 +24,16 @@ order and a lane's reserve must be recorded with the decision.
 only later. It compiled, and 398 of 400 random worlds gave other output. With one home for that field, all 400 gave the
 same output as 0.5, to the byte.
 
+## `admission/`, and a payment's wait
+
+Both windows, the lines and the retry budget wrote into twelve fields of a payment. Now the sender describes a payment as an
+`Applicant`, and keeps for it a `Seat` that only `Admission` can change. A trait through which admission reads the payment would
+have saved that copy, but any new rule could then have asked for more.
+
+`Wait` says what a payment waits for, and `set_wait` alone sets it, with its timer and its places. One thing changed: a payment that waits
+for the operator now always gives up its places. The recount was first made to cover the windows, the lines and the timers. After both cuts,
+400 random worlds and four overloaded scenarios gave the same output as before, to the byte.
+
 ## What is left
 
 `tests/layers/impls.py` fails if a type has methods outside its folder. `tests/layers/strays.toml` lists those that
