@@ -19,7 +19,7 @@ def share_mirrors(net: Network, hub: Hub) -> tuple[Node, list[Caller]]:
     hub.deposit(node, "100 USD")
     callers = [Caller(int(tomllib.loads(it.read_text())["listen"].split(":")[1]), secret) for it in configs]
     for caller in callers:
-        caller.send(b"\2\0\0\1\3", b"\2\0\1\1\1")  # Ask with both features, then claim epoch 1 of its own journal.
+        caller.send(b"\2\0\0\1\x27", b"\2\0\1\1\1")  # Ask with every feature, then claim epoch 1 of its own journal.
     return node, callers
 
 
