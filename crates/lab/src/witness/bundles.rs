@@ -170,6 +170,7 @@ impl Bundles {
             is_forgotten,
             is_early,
             is_noticed: false,
+            had_notice: false,
             is_payment: is_payment || matches!(bundle.handover, Handover::Owed { .. }),
             longest: is_payment.then_some(longest),
             delay: Delay::None,
@@ -581,12 +582,18 @@ mod tests {
 
     #[test]
     fn a_notice_can_be_taken_back_after_its_fulfill_only_across_a_crash() {
-        for (crashes, acknowledged) in [(false, 100), (true, 0)] {
+        let cases = [(false, 100), (true, 0)].map(|case| [(case, false), (case, true)]);
+        for ((crashes, acknowledged), fulfill_comes_first) in cases.concat() {
             let mut relay = Relay::new(["USD@hub"; 2]);
             relay.forward(1, 1, 100, 100);
             relay.0.hear_fulfill(at(1), key(1, !1), &PROOFS, true);
+            if fulfill_comes_first {
+                relay.0.hear_fulfill(at(1), key(1, !1), &PROOFS, false);
+            }
             relay.0.fulfil(at(1).time, key(0, 1), Amount(100), &PROOFS);
-            relay.0.hear_fulfill(at(1), key(1, !1), &PROOFS, false);
+            if !fulfill_comes_first {
+                relay.0.hear_fulfill(at(1), key(1, !1), &PROOFS, false);
+            }
             if crashes {
                 relay.crash(2);
             }

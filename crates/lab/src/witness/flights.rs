@@ -47,6 +47,8 @@ pub struct Flight {
     pub is_early: bool,
     /// Only a notice has come, so the next hop may still reject it.
     pub is_noticed: bool,
+    /// A notice came first. The node may then answer its source on that, though the Fulfill has followed.
+    pub had_notice: bool,
     /// It is of a payment between Tallow nodes, or a reimbursement, which a start makes look like one. No other's expiry
     /// can move.
     pub is_payment: bool,
@@ -225,7 +227,8 @@ impl Books<'_> {
         {
             self.record.tally_mut(flight.lane).acknowledged += flight.value;
             let flight = self.set_cut_off(flight, false);
-            self.put(key, flight.is_noticed.then_some(Flight { stage: Stage::Due, ..flight }));
+            let is_due = flight.is_noticed || (flight.had_notice && !flight.is_forgotten);
+            self.put(key, is_due.then_some(Flight { stage: Stage::Due, ..flight }));
         }
     }
 
@@ -369,7 +372,8 @@ impl Flights {
         books: &mut Books<'_>,
     ) -> Option<Flight> {
         let flight = books.record.flight(&key).filter(|flight| flight.stage != Stage::Rejected)?;
-        let flight = Flight { is_noticed: is_notice && (flight.is_noticed || !flight.is_heard), ..flight };
+        let is_noticed = is_notice && (flight.is_noticed || !flight.is_heard);
+        let flight = Flight { is_noticed, had_notice: flight.had_notice || is_noticed, ..flight };
         if flight.stage == Stage::Due {
             books.put(key, Some(flight));
             return None;
