@@ -1,6 +1,6 @@
 """A standby says that a takeover is possible while it is still building its index of history.
 
-It is upgraded from 0873548 with its index marked as version 1, so it builds that again.
+It is upgraded from the previous release with its index marked as version 1, so it builds that again.
 `status` says "possible" after a quarter of a second,
 so the guide's handover, or a crash, leaves the node down until the index is whole: about 10 s for each million payments.
 With --deleted there is no upgrade, and `history/` is deleted. With --control the operator waits 20 s more.
@@ -16,7 +16,7 @@ import tomllib
 
 from operators import need, network
 from pairs import Pair, call, run
-from programs import THIRD_RELEASE
+from programs import PREVIOUS_RELEASE
 
 PAYMENTS, AT_ONCE = 500_000, 10_000
 
@@ -25,7 +25,7 @@ def main(control: bool) -> bool:
     with network() as net:
         new = net.binary
         if "--deleted" not in sys.argv:
-            net.binary = THIRD_RELEASE
+            net.binary = PREVIOUS_RELEASE
         a = net.node("a", net.hub("york", "USD:2"), "100000 USD")
         to = a.open_account("shop", "USD")
         pair = Pair(a)
