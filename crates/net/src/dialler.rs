@@ -32,6 +32,8 @@ struct Target {
     gone_since: Time,
     /// When the last call began.
     called_at: Time,
+    /// No call has failed since its connection ended.
+    was_up: bool,
     /// The kinds that the outage has had, with the latest first. Each is logged once.
     faults: Vec<String>,
 }
@@ -60,6 +62,7 @@ impl Dialler {
             state,
             gone_since: now,
             called_at: now,
+            was_up: false,
             faults: Vec::new(),
         };
         self.targets.insert(endpoint.key, target);
@@ -115,6 +118,12 @@ impl Dialler {
         None
     }
 
+    /// If the other end can be reached straight after a connection has broken, the path may drop full-sized packets and
+    /// say nothing. A restart or a cut makes the first call fail, so the next is as usual.
+    pub fn suspects_path(&self, key: PublicKey) -> bool {
+        self.targets.get(&key).is_some_and(|target| target.was_up)
+    }
+
     pub fn dialling(&mut self, key: PublicKey, conn: Conn) {
         self.targets.entry(key).and_modify(|target| target.state = State::Dialling(conn));
     }
@@ -130,6 +139,7 @@ impl Dialler {
             (target.gone_since, target.faults) = (now, Vec::new());
         }
         if !matches!(fault, Fault::Superseded) {
+            target.was_up = matches!(target.state, State::Up(_));
             let text = fault.to_string();
             if !target.faults.contains(&text) {
                 tracing::info!(?key, address = ?target.address, %fault, "no connection: dialling again");

@@ -7,12 +7,14 @@
 mod arrivals;
 mod client;
 mod connection;
+mod crew;
 mod dialler;
 mod eviction;
 mod expedited;
 mod files;
 mod greeting;
 mod listener;
+mod lookups;
 mod passes;
 mod pulse;
 mod resolver;
@@ -29,10 +31,12 @@ use tallow_wire::{NetEvent, Network};
 
 pub use client::Client;
 pub use connection::{Fault, MAX_UNSENT};
+pub use crew::Crew;
 pub use eviction::{EvictionQueue, Source};
 pub use files::FileLimit;
 pub use greeting::Capabilities;
 pub use listener::listen;
+pub use lookups::Lookups;
 pub use sockets::{FIRST_SHARED_TOKEN, Sockets};
 
 /// Takes a round's events, and may answer them at once.

@@ -2,19 +2,21 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::mpsc;
 use std::task::{Poll, Waker};
-use std::thread;
 use std::time::Duration;
 
 use tallow_wire::Time;
+
+use crate::lookups::{Addresses as Answer, Lookups};
 
 /// A lookup costs a thread, and a dead peer is dialled about once a second.
 const ANSWER_KEPT: Duration = Duration::from_secs(10);
 const FAILURE_KEPT: Duration = Duration::from_secs(1);
 
-type Answer = io::Result<Vec<IpAddr>>;
+/// For peers, hubs and mirrors alone.
+static LOOKUPS: Lookups = Lookups::new(4, 8);
 
 pub struct Resolver {
     /// Each answer and its expiry. `None` while the lookup runs.
@@ -59,13 +61,9 @@ impl Resolver {
         self.answers.try_iter().map(keep).count() > 0
     }
 
-    /// The system's resolver blocks, so each lookup gets a thread for as long as it takes.
     fn look_up(&mut self, host: &str) -> io::Result<()> {
         let (name, sender, waker) = (host.to_owned(), self.sender.clone(), self.waker.clone());
-        thread::Builder::new().name("resolve".into()).spawn(move || {
-            let answer = (name.as_str(), 0).to_socket_addrs().map(|all| all.map(|one| one.ip()).collect());
-            sender.send((name, answer)).map(|()| waker.wake()).ok();
-        })?;
+        LOOKUPS.begin(host, move |answer| _ = sender.send((name, answer)).map(|()| waker.wake()))?;
         self.hosts.insert(host.into(), None);
         Ok(())
     }
@@ -86,7 +84,7 @@ mod tests {
         let mut resolver = Resolver::new(Waker::noop().clone());
         assert!(resolver.resolve(Time(0), "localhost:1").is_pending());
         while !resolver.collect(Time(0)) {
-            thread::yield_now();
+            std::thread::yield_now();
         }
         let Poll::Ready(Ok(address)) = resolver.resolve(Time(1), "localhost:2") else { panic!("not kept") };
         assert!(address.ip().is_loopback() && address.port() == 2);

@@ -1,5 +1,6 @@
 //! What the node's own HTTP requests have in common.
 
+pub mod budget;
 mod trust;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -8,6 +9,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{ClientBuilder, Response, Url, redirect};
+use tokio::sync::oneshot;
 
 pub use self::trust::Trust;
 
@@ -17,8 +19,9 @@ const USER_AGENT: &str = concat!("tallow/", env!("CARGO_PKG_VERSION"));
 /// Servers close an idle connection after as little as 2 s, and a request that crosses the close has no known outcome.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Its lookups count towards the [`budget`].
 pub fn client_builder() -> ClientBuilder {
-    client_builder_with(Trust::system())
+    client_builder_with(Trust::system()).dns_resolver(Names::Any)
 }
 
 /// Requests go only where they were told to: through no proxy, and after no redirect.
@@ -33,7 +36,7 @@ pub fn client_builder_with(trust: Trust) -> ClientBuilder {
 
 /// For URLs that someone other than the operator chooses, once they have passed [`check_public`].
 pub fn public_client_builder() -> ClientBuilder {
-    client_builder().dns_resolver(PublicNames)
+    client_builder().dns_resolver(Names::Public)
 }
 
 /// A host that is given by name is checked when it is looked up, so that the answer cannot change in between.
@@ -44,16 +47,22 @@ pub fn check_public(url: &Url) -> anyhow::Result<()> {
     Ok(())
 }
 
-struct PublicNames;
+#[derive(Clone, Copy, PartialEq)]
+enum Names {
+    Any,
+    Public,
+}
 
-impl Resolve for PublicNames {
+impl Resolve for Names {
     fn resolve(&self, name: Name) -> Resolving {
+        let (allowed, (sender, answer)) = (*self, oneshot::channel());
         Box::pin(async move {
-            let found: Vec<SocketAddr> = tokio::net::lookup_host((name.as_str(), 0)).await?.collect();
-            if !found.iter().all(|address| is_public(address.ip())) {
+            budget::LOOKUPS.begin(name.as_str(), |found| _ = sender.send(found))?;
+            let found = answer.await??;
+            if allowed == Self::Public && !found.iter().copied().all(is_public) {
                 return Err(NOT_PUBLIC.into());
             }
-            Ok(Box::new(found.into_iter()) as Addrs)
+            Ok(Box::new(found.into_iter().map(|ip| SocketAddr::new(ip, 0))) as Addrs)
         })
     }
 }

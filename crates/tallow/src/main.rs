@@ -20,6 +20,7 @@ mod setup;
 #[cfg(feature = "lab")]
 mod sim;
 mod standby;
+mod stop;
 mod sum;
 mod undecided;
 mod verify;
@@ -89,6 +90,10 @@ enum Command {
     Mirror(Serve),
     /// Have a running process read its config again, and fail if an edit there is not in force
     Reload(setup::ConfigFile),
+    /// Stop the node, hub or mirror that runs on this config, and wait until it has
+    ///
+    /// Under systemd or Compose, use their own commands, or they will not start it again.
+    Stop(setup::ConfigFile),
     #[command(flatten)]
     Operate(node::NodeCommand),
     /// Check the signature of a remittance's receipt, or of a hub's statement for a day
@@ -133,6 +138,7 @@ impl Command {
             Self::Hub(serve) => serve.run(|config| run_hub(config, &Direct)),
             Self::Mirror(serve) => serve.run(|config| run_mirror(config, &Direct)),
             Self::Reload(file) => config_edits::reload(&file.config),
+            Self::Stop(file) => stop::stop(&file.config),
             Self::Operate(command) => command.run(),
             Self::Ledger(ledger) => ledger.run(),
             #[cfg(feature = "lab")]

@@ -5,12 +5,27 @@ use std::mem;
 use std::net::SocketAddr;
 
 use mio::net::TcpStream;
+use rustix::io::Errno;
+use socket2::{Domain, Socket, Type};
 use tallow_wire::{Conn, NetEvent, Network, PublicKey, Time, decode};
 
 use super::{MAX_CONNECTIONS, Origin, Sockets, Stage, slot_of};
 use crate::arrivals::Arrivals;
 use crate::connection::Fault;
 use crate::greeting::Greeting;
+
+/// It fits the smallest MTU that IPv6 allows, and so any usual tunnel.
+const NARROW_SEGMENT: u32 = 1200;
+
+/// The other end is told the size too, so it holds both ways.
+fn connect_narrow(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_mss(NARROW_SEGMENT)?;
+    match socket.connect(&address.into()) {
+        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
 
 impl Sockets {
     pub(super) fn accept(&mut self, now: Time) {
@@ -63,7 +78,10 @@ impl Sockets {
         address: io::Result<SocketAddr>,
         origin: Origin,
     ) -> Result<Conn, Fault> {
-        let socket = TcpStream::connect(address?)?;
+        let socket = match origin {
+            Origin::Dialled(key) if self.dialler.suspects_path(key) => connect_narrow(address?),
+            _ => TcpStream::connect(address?),
+        }?;
         if self.files.allows_dial(&socket) { self.add(now, socket, origin) } else { Err(Fault::OutOfFiles) }
     }
 

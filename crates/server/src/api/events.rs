@@ -138,8 +138,7 @@ async fn notices(_: Operator, State(api): Shared) -> Result<Json<Vec<Event>>, Ap
 /// Each webhook's trouble, and the events that its server has refused
 #[utoipa::path(get, path = "/v1/webhooks", responses((status = OK, body = BTreeMap<String, WebhookView>)))]
 async fn webhooks(_: Operator, State(api): Shared) -> Json<BTreeMap<Name, WebhookView>> {
-    let sight = api.sight(Asker::present());
-    Json(api.events.webhooks.all().iter().map(|(name, hook)| (*name, hook.view(sight))).collect())
+    Json(api.events.webhook_views(api.sight(Asker::present())).await)
 }
 
 /// Stop trying to deliver a refused event

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use super::store::{MAX_NAMES, MAX_OBJECT_BYTES, failure, in_time};
 use crate::config::BackupConfig;
-use crate::fetch::{client_builder, read_up_to};
+use crate::fetch::{Trust, client_builder_with, read_up_to};
 
 const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
@@ -81,7 +81,7 @@ impl S3 {
         let region = config.region.clone().unwrap_or("us-east-1".into());
         let endpoint = config.endpoint.clone().unwrap_or(format!("https://s3.{region}.amazonaws.com"));
         Ok(Self {
-            client: client_builder().build()?,
+            client: client_builder_with(Trust::system()).build()?,
             credential: AwsCredential { key_id, secret_key, token: None },
             region,
             url: format!("{}/{bucket}", endpoint.trim_end_matches('/')),

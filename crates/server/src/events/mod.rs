@@ -31,7 +31,8 @@ use veil::Shuffle;
 pub use veil::Veil;
 pub use webhooks::{Hooks, WebhookView, Webhooks};
 
-use crate::storage::HistoryReader;
+use crate::fetch::budget::read_apart;
+use crate::storage::{HistoryReader, Stretch};
 
 /// A follower that has caught up rests this long, so that a busy node gives it batches and is seldom interrupted.
 const GATHER: Duration = Duration::from_millis(50);
@@ -50,6 +51,9 @@ pub struct Event {
     /// Resumes after this event.
     #[serde(skip)]
     pub cursor: Cursor,
+    /// Where it is in the history. A notice is nowhere.
+    #[serde(skip)]
+    pub row: Option<u64>,
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -134,29 +138,56 @@ impl Events {
         Ok((Cursor { place: Veil::of(&self.history, self.shuffle)?.hide(place), notice }, place))
     }
 
-    /// It may read the disk.
-    fn read(&self, account: Option<Name>, mut cursor: Cursor) -> io::Result<(Vec<Event>, Cursor, u64)> {
+    /// At most `most` events. It may read the disk.
+    fn read(
+        &self,
+        account: Option<Name>,
+        mut cursor: Cursor,
+        most: usize,
+    ) -> io::Result<(Vec<Event>, Cursor, u64)> {
         let mut events = Vec::new();
-        for notice in account.map_or_else(|| self.notices.after(cursor.notice), |_| Vec::new()) {
+        for notice in
+            account.map_or_else(|| self.notices.after(cursor.notice), |_| Vec::new()).into_iter().take(most)
+        {
             cursor.notice = notice.number;
             events.push(Event::of_notice(notice, cursor));
         }
         let from = Veil::of(&self.history, self.shuffle)?.reveal(cursor.place);
-        let stretch = self.history.after(from, account.as_ref().map(Name::as_str))?;
+        let Stretch { entries, places, mut next } =
+            self.history.after(from, account.as_ref().map(Name::as_str))?;
         // A restore's first rows may have come meanwhile.
         let veil = Veil::of(&self.history, self.shuffle)?;
-        for (entry, place) in
-            stretch.entries.iter().filter(|(entry, _)| !["", Action::OWNER].contains(&entry.owner.as_str()))
-        {
-            events.extend(Event::of_entry(
-                &self.history,
-                entry,
-                Cursor { place: veil.hide(*place), ..cursor },
-            )?);
+        for ((entry, end), row) in entries.iter().zip(places) {
+            if events.len() == most {
+                next = row;
+                break;
+            }
+            if !["", Action::OWNER].contains(&entry.owner.as_str()) {
+                events.extend(Event::of_entry(
+                    &self.history,
+                    (row, entry),
+                    Cursor { place: veil.hide(*end), ..cursor },
+                )?);
+            }
         }
-        Ok((events, Cursor { place: veil.hide(stretch.next), ..cursor }, stretch.next))
+        Ok((events, Cursor { place: veil.hide(next), ..cursor }, next))
+    }
+
+    /// One that a follower has been given.
+    async fn event_at(&self, row: u64) -> io::Result<Event> {
+        let Self { history, shuffle, .. } = self.clone();
+        read_apart(move || {
+            let (entry, end) = history.entry_at(row)?;
+            let cursor = Cursor { place: Veil::of(&history, shuffle)?.hide(end), notice: 0 };
+            Event::of_entry(&history, (row, &entry), cursor)?
+                .ok_or_else(|| io::Error::other("its row has no event"))
+        })
+        .await
     }
 }
+
+/// The history's end before a read, and that read's events, cursor and place.
+type Read = (u64, (Vec<Event>, Cursor, u64));
 
 impl Follower {
     /// Resumes after all that has been read.
@@ -178,12 +209,26 @@ impl Follower {
             self.position = Some(self.cursor);
             return Ok(Vec::new());
         };
-        let read = move || io::Result::Ok((source.history.end()?, source.read(account, position)?));
-        let (end, (events, position, place)) = spawn_blocking(read).await??;
+        let read = spawn_blocking(self.reading(position, usize::MAX)).await??;
+        Ok(self.advance(read))
+    }
+
+    /// The same for a webhook, which has a cursor, and whose reads count towards the budget for requests.
+    async fn read_up_to(&mut self, most: usize) -> io::Result<Vec<Event>> {
+        let read = read_apart(self.reading(self.position(), most)).await?;
+        Ok(self.advance(read))
+    }
+
+    fn reading(&self, from: Cursor, most: usize) -> impl FnOnce() -> io::Result<Read> + use<> {
+        let (source, account) = (self.events.clone(), self.account);
+        move || Ok((source.history.end()?, source.read(account, from, most)?))
+    }
+
+    fn advance(&mut self, (end, (events, position, place)): Read) -> Vec<Event> {
         (self.position, self.place) = (Some(position), place);
         self.cursor = events.last().map_or(self.cursor, |last| last.cursor);
         self.caught_up = self.place >= end;
-        Ok(events)
+        events
     }
 
     /// Returns when there may be more to read.
@@ -227,10 +272,14 @@ impl Personal for Event {
 
 impl Event {
     pub fn of_notice(Notice { number, at, event }: Notice, cursor: Cursor) -> Self {
-        Self { id: format!("n{number}"), at, subject: None, body: Body::Notice(event), cursor }
+        Self { id: format!("n{number}"), at, subject: None, body: Body::Notice(event), cursor, row: None }
     }
 
-    fn of_entry(history: &HistoryReader, entry: &Entry, cursor: Cursor) -> io::Result<Option<Self>> {
+    fn of_entry(
+        history: &HistoryReader,
+        (row, entry): (u64, &Entry),
+        cursor: Cursor,
+    ) -> io::Result<Option<Self>> {
         let HistoryRow { activity, booking, .. } =
             HistoryRow::open(&entry.value, &history.day_keys()).map_err(io::Error::other)?;
         let at = activity.at().unwrap_or(entry.at);
@@ -283,6 +332,6 @@ impl Event {
             Activity::Payout(payout) => Body::Payout(payout),
         };
         let subject = Some(HEXLOWER.encode(&entry.key));
-        Ok(Some(Self { id: format!("h{}", cursor.place), at, subject, body, cursor }))
+        Ok(Some(Self { id: format!("h{}", cursor.place), at, subject, body, cursor, row: Some(row) }))
     }
 }

@@ -13,7 +13,7 @@ use tallow_engine::frame::BundleId;
 use tallow_engine::{Account, MAX_POSTS, Request};
 use tallow_ilp::{Answer, Code, MAX_PACKET_BYTES, Prepare, decode_answer, encode_answer};
 use tallow_money::Name;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
@@ -23,6 +23,7 @@ use super::{Intake, Links};
 use crate::Unavailable;
 use crate::clock::wall_time;
 use crate::config::random_bytes;
+use crate::fetch::budget::FOR_PACKETS;
 use crate::fetch::{client_builder, read_up_to};
 use crate::handle::Party;
 
@@ -39,6 +40,15 @@ pub(super) struct Link {
     prepares: Arc<Semaphore>,
     callbacks: Arc<Semaphore>,
     open: OpenRequests<Uuid>,
+}
+
+/// In its account's share, and in the node's.
+type Slot = (OwnedSemaphorePermit, SemaphorePermit<'static>);
+
+/// An account takes no more of the node's than it leaves free.
+fn take_slot(own: &Arc<Semaphore>) -> Option<Slot> {
+    let has_room = MAX_POSTS as usize - own.available_permits() < FOR_PACKETS.available_permits();
+    Some((own.clone().try_acquire_owned().ok().filter(|_| has_room)?, FOR_PACKETS.try_acquire().ok()?))
 }
 
 impl Default for Link {
@@ -108,7 +118,7 @@ impl Callback {
 
     /// Forwards the Prepare and posts its answer. Returns false if the account has too many open.
     pub fn spawn(self, links: Arc<Links>, name: Name, account: Arc<Account>, packet: Vec<u8>) -> bool {
-        let Ok(slot) = links.with(name, |link| link.http.callbacks.clone().try_acquire_owned()) else {
+        let Some(slot) = links.with(name, |link| take_slot(&link.http.callbacks)) else {
             return false;
         };
         let lingering = links.node.linger();
@@ -171,7 +181,7 @@ pub(super) fn post(
         .timeout(Duration::from_millis(prepare.expires_at_ms.saturating_sub(wall_time().0)))
         .body(prepare.encode());
     let slot = links.with(name, |link| {
-        let slot = link.http.prepares.clone().try_acquire_owned().ok()?;
+        let slot = take_slot(&link.http.prepares)?;
         if let Some(bundle) = bundle {
             link.http.open.insert(id, bundle, prepare.expires_at_ms);
         }
@@ -182,13 +192,7 @@ pub(super) fn post(
     Ok(())
 }
 
-async fn await_answer(
-    links: Arc<Links>,
-    name: Name,
-    id: Uuid,
-    request: RequestBuilder,
-    _slot: OwnedSemaphorePermit,
-) {
+async fn await_answer(links: Arc<Links>, name: Name, id: Uuid, request: RequestBuilder, _slot: Slot) {
     let Some(exchanged) = exchange(request).await.transpose() else { return };
     let Some(id) = links.with(name, |link| link.http.open.remove(&id)) else { return };
     let request = match exchanged {

@@ -15,7 +15,7 @@ use tallow_money::Name;
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use crate::fetch::{check_public, client_builder, public_client_builder, read_up_to};
+use crate::fetch::{budget, check_public, client_builder, public_client_builder, read_up_to};
 
 const ACCEPTED_TYPES: &str = "application/spsp4+json, application/spsp+json";
 const WELL_KNOWN: &str = "/.well-known/pay";
@@ -23,8 +23,6 @@ const MAX_RESPONSE_BYTES: usize = 16 * 1024;
 const MAX_REDIRECTS: usize = 5;
 /// For a query with all its requests and redirects.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
-/// An account has no more queries open than it leaves free.
-const MAX_QUERIES: usize = 512;
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct SpspResponse {
@@ -213,7 +211,8 @@ impl Resolver {
 impl<'a> Slot<'a> {
     fn take(resolver: &'a Resolver, account: Name) -> Option<Self> {
         let mut queries = resolver.queries();
-        let free = MAX_QUERIES - queries.values().sum::<usize>();
+        // An account has no more queries open than it leaves free.
+        let free = budget::for_queries().saturating_sub(queries.values().sum());
         (queries.get(&account).copied().unwrap_or(0) < free).then(|| {
             *queries.entry(account).or_default() += 1;
             Self(resolver, account)
@@ -269,7 +268,7 @@ mod tests {
         let (resolver, [amina, bruno]) =
             (Resolver::new(false), ["amina", "bruno"].map(|name| name.parse().unwrap()));
         let held: Vec<_> = std::iter::from_fn(|| Slot::take(&resolver, amina)).collect();
-        assert_eq!(held.len(), MAX_QUERIES / 2);
+        assert_eq!(held.len(), budget::for_queries().div_ceil(2));
         assert!(Slot::take(&resolver, bruno).is_some());
         drop(held);
         assert!(resolver.queries().is_empty());

@@ -23,11 +23,11 @@ pub trait Device: Send + Sync {
     fn free_bytes(&self) -> u64;
 }
 
-/// The log and the archives each have a thread, started at first use, so no commit waits behind an archive.
+/// The log and the archives each have a thread, so no commit waits behind an archive. Both are there from the start.
 pub struct ThreadedDisk {
-    writer: Writer,
-    log: Option<Sender<Write>>,
-    archives: Option<Sender<Write>>,
+    device: Arc<dyn Device>,
+    log: Sender<Write>,
+    archives: Sender<Write>,
     completions: Receiver<Completion>,
     next: Option<Completion>,
     /// Writes whose completions have not been received. Most rounds have none, and need not touch the channel.
@@ -46,7 +46,9 @@ impl ThreadedDisk {
     pub fn new(device: Arc<dyn Device>, wake: impl Fn() + Send + Sync + 'static) -> Self {
         let (sender, completions) = channel();
         let writer = Writer { device, completions: sender, wake: Arc::new(wake) };
-        Self { writer, log: None, archives: None, completions, next: None, pending: 0 }
+        let [log, archives] =
+            ["journal", "archive"].map(|name| writer.spawn(name).expect("a new process can start a thread"));
+        Self { device: writer.device, log, archives, completions, next: None, pending: 0 }
     }
 
     pub fn has_completed(&mut self) -> bool {
@@ -76,14 +78,11 @@ impl Writer {
 impl Disk for ThreadedDisk {
     fn write(&mut self, write: Write) {
         self.pending += 1;
-        let (thread, name) = match write.file {
-            FileId::Log(_) => (&mut self.log, "journal"),
-            FileId::Archive(_) | FileId::Tail { .. } => (&mut self.archives, "archive"),
+        let thread = match write.file {
+            FileId::Log(_) => &self.log,
+            FileId::Archive(_) | FileId::Tail { .. } => &self.archives,
         };
-        match thread.take().map_or_else(|| self.writer.spawn(name), Ok) {
-            Ok(sender) => thread.insert(sender).send(write).expect("a writer outlives its sender"),
-            Err(error) => self.writer.complete(write.file, Err(error)),
-        }
+        thread.send(write).expect("a writer outlives its sender");
     }
 
     fn completed(&mut self) -> Option<Completion> {
@@ -94,18 +93,18 @@ impl Disk for ThreadedDisk {
     }
 
     fn read(&mut self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        self.writer.device.read(file, offset, length)
+        self.device.read(file, offset, length)
     }
 
     fn size(&mut self, file: FileId) -> io::Result<u64> {
-        self.writer.device.size(file)
+        self.device.size(file)
     }
 
     fn dropped(&mut self, file: FileId) -> u64 {
-        self.writer.device.dropped(file)
+        self.device.dropped(file)
     }
 
     fn free_bytes(&mut self) -> u64 {
-        self.writer.device.free_bytes()
+        self.device.free_bytes()
     }
 }

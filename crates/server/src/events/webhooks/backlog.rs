@@ -1,6 +1,7 @@
 //! The events that a webhook's server has not taken, in one queue for each subject, and when to try each again.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,23 +14,50 @@ use tallow_money::Name;
 use tokio::time::Instant;
 use utoipa::ToSchema;
 
-use crate::events::{Body, Event};
+use crate::events::{Body, Event, Events};
 
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 pub const MAX_RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 /// An event, ready to be posted.
-#[derive(Clone, Serialize, Deserialize)]
+pub struct Letter {
+    pub id: String,
+    pub event: Box<RawValue>,
+}
+
+/// An event that waits.
+#[derive(Serialize, Deserialize)]
 pub struct Parcel {
     pub id: String,
     /// Events that share it stay in order.
     pub subject: String,
-    pub event: Box<RawValue>,
+    /// Where the history has it. It is read again for each try.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    row: Option<u64>,
+    /// Otherwise: a notice, or an event that 0.5 or an earlier release has set aside.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    event: Option<Box<RawValue>>,
+}
+
+impl From<&Event> for Letter {
+    fn from(event: &Event) -> Self {
+        Self { id: event.id.clone(), event: to_raw_value(event).expect("our own types have string keys") }
+    }
 }
 
 impl Parcel {
+    pub async fn open(&self, events: &Events) -> io::Result<Letter> {
+        match (&self.event, self.row) {
+            (Some(event), _) => Ok(Letter { id: self.id.clone(), event: event.clone() }),
+            (_, Some(row)) => Ok(Letter::from(&Event { id: self.id.clone(), ..events.event_at(row).await? })),
+            _ => Err(io::Error::other("it was kept without its event")),
+        }
+    }
+
+    /// For one of a release that did not record whose events it had.
     pub fn is_foreign_to(&self, account: Name) -> bool {
-        let event: Value = serde_json::from_str(self.event.get()).unwrap_or_default();
+        let event: Value =
+            serde_json::from_str(self.event.as_deref().map_or("null", RawValue::get)).unwrap_or_default();
         let text = |pointer| event["data"].pointer(pointer)?.as_str();
         let addressed = || text("/address")?.parse().ok().map(|address: Address| address.account);
         let named = text("/account").or(text("/order/account")).and_then(|name| name.parse().ok());
@@ -44,11 +72,8 @@ impl From<&Event> for Parcel {
             Body::Notice(Notice::HubUp { hub } | Notice::HubDown { hub }) => format!("hub {hub}"),
             _ => event.subject.as_ref().unwrap_or(&event.id).clone(),
         };
-        Self {
-            id: event.id.clone(),
-            subject,
-            event: to_raw_value(event).expect("our own types have string keys"),
-        }
+        let whole = event.row.is_none().then(|| Letter::from(event).event);
+        Self { id: event.id.clone(), subject, row: event.row, event: whole }
     }
 }
 
@@ -74,11 +99,23 @@ impl Personal for RefusedEvent {
     }
 }
 
-struct Entry {
+#[derive(Clone)]
+pub struct Entry {
     number: u64,
     parcel: Arc<Parcel>,
     tries: u32,
     error: Option<String>,
+}
+
+impl Entry {
+    /// While its row cannot be read, only its id is shown.
+    pub async fn view(self, events: &Events) -> RefusedEvent {
+        let event = match self.parcel.open(events).await {
+            Ok(letter) => serde_json::from_str(letter.event.get()).expect("it is JSON"),
+            Err(_) => serde_json::json!({ "id": self.parcel.id }),
+        };
+        RefusedEvent { event, tries: self.tries, error: self.error }
+    }
 }
 
 #[derive(Default)]
@@ -97,8 +134,8 @@ pub fn pause_after(failures: u32) -> Duration {
     MAX_RETRY_PAUSE.min(FIRST_RETRY * (1 << failures.saturating_sub(1).min(16)))
 }
 
-impl FromIterator<Parcel> for Backlog {
-    fn from_iter<I: IntoIterator<Item = Parcel>>(parcels: I) -> Self {
+impl FromIterator<Arc<Parcel>> for Backlog {
+    fn from_iter<I: IntoIterator<Item = Arc<Parcel>>>(parcels: I) -> Self {
         let mut backlog = Self::default();
         parcels.into_iter().for_each(|parcel| backlog.push(parcel));
         backlog
@@ -115,14 +152,14 @@ impl Backlog {
     }
 
     /// After a crash the cursor may give again what is here already.
-    pub fn push(&mut self, parcel: Parcel) {
+    pub fn push(&mut self, parcel: Arc<Parcel>) {
         self.last_number += 1;
         if !self.holds_up(&parcel) {
             self.schedule.insert((None, self.last_number, parcel.subject.clone()));
         }
-        let queue = self.queues.entry(parcel.subject.clone()).or_default();
+        let queue = self.queues.entry(parcel.subject.clone()).or_insert_with(|| VecDeque::with_capacity(1));
         if queue.iter().all(|entry| entry.parcel.id != parcel.id) {
-            queue.push_back(Entry { number: self.last_number, parcel: parcel.into(), tries: 0, error: None });
+            queue.push_back(Entry { number: self.last_number, parcel, tries: 0, error: None });
             (self.len, self.version) = (self.len + 1, self.version + 1);
         }
     }
@@ -179,16 +216,11 @@ impl Backlog {
         entries.into_iter()
     }
 
-    pub fn parcels(&self) -> Vec<Parcel> {
-        self.entries().map(|entry| Parcel::clone(&entry.parcel)).collect()
+    pub fn parcels(&self) -> Vec<Arc<Parcel>> {
+        self.entries().map(|entry| entry.parcel.clone()).collect()
     }
 
-    pub fn view(&self, limit: usize) -> Vec<RefusedEvent> {
-        let view = |entry: &Entry| RefusedEvent {
-            event: serde_json::from_str(entry.parcel.event.get()).expect("it is JSON"),
-            tries: entry.tries,
-            error: entry.error.clone(),
-        };
-        self.entries().take(limit).map(view).collect()
+    pub fn oldest(&self, limit: usize) -> Vec<Entry> {
+        self.entries().take(limit).cloned().collect()
     }
 }

@@ -8,10 +8,10 @@ use reqwest::header::CONTENT_TYPE;
 use tallow_engine::Webhook;
 use tallow_wire::{hmac, sha256};
 
-use super::backlog::Parcel;
+use super::backlog::Letter;
 use crate::clock::since_1970;
 use crate::config::webhook_key;
-use crate::fetch::client_builder;
+use crate::fetch::{budget, client_builder};
 
 const TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -35,15 +35,21 @@ pub enum Blame {
     Unknown,
 }
 
+/// For so many webhooks. Connections are kept open only if one to each server fits the budget.
+pub fn client_for(webhooks: usize) -> reqwest::Result<reqwest::Client> {
+    let kept = if webhooks <= budget::for_webhooks() { usize::MAX } else { 0 };
+    client_builder().timeout(TIMEOUT).pool_max_idle_per_host(kept).build()
+}
+
 impl Endpoint {
-    pub fn new(config: &Webhook) -> anyhow::Result<Self> {
+    pub fn new(config: &Webhook, http: reqwest::Client) -> anyhow::Result<Self> {
         let key = webhook_key(config).map_err(anyhow::Error::msg)?;
-        Ok(Self { url: config.url.clone(), key, http: client_builder().timeout(TIMEOUT).build()? })
+        Ok(Self { url: config.url.clone(), key, http })
     }
 
-    pub async fn post(&self, parcels: &[Parcel]) -> Result<(), Failure> {
+    pub async fn post(&self, letters: &[Letter]) -> Result<(), Failure> {
         let (ids, events): (Vec<_>, Vec<_>) =
-            parcels.iter().map(|parcel| (&*parcel.id, parcel.event.get())).unzip();
+            letters.iter().map(|letter| (&*letter.id, letter.event.get())).unzip();
         // A server may skip an id that it has seen, so two requests share one only if they hold the same events.
         let id = format!("msg_{}", HEXLOWER.encode(&sha256(ids.join(" ").as_bytes())[..16]));
         let body = format!(r#"{{"events":[{}]}}"#, events.join(","));

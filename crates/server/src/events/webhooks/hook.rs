@@ -1,29 +1,38 @@
 //! One webhook. New events go in batches. Those of a batch that is refused go one by one from the backlog, where
 //! only what the server will not take stays, with the later events of its subject.
 
+use std::io;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use std::{io, slice};
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use tallow_engine::business::Sight;
 use tallow_money::Name;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::{Notify, SemaphorePermit};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use utoipa::ToSchema;
 
-use super::backlog::{Backlog, MAX_RETRY_PAUSE, Parcel, RefusedEvent, pause_after};
-use super::endpoint::{Blame, Endpoint};
+use super::backlog::{Backlog, Letter, MAX_RETRY_PAUSE, Parcel, RefusedEvent, pause_after};
+use super::endpoint::{Blame, Endpoint, Failure};
 use super::place::Place;
-use crate::events::{Cursor, Events, Follower};
+use crate::events::{Cursor, Event, Events, Follower};
+use crate::fetch::budget::{FOR_AILING_WEBHOOKS, FOR_WEBHOOKS};
 
 /// Keeps a request near 100 KB, which is as much as common servers take unless they are told otherwise.
 const MAX_BATCH: usize = 100;
 /// With this many in the backlog, new events wait in the history, where they cost nothing.
 const MAX_BACKLOG: usize = 10_000;
-const MAX_SHOWN: usize = 100;
+/// For all webhooks together, of which one takes no more than it leaves free. Each takes under 1 KiB of memory.
+const MAX_SET_ASIDE: usize = 40_000;
+/// What a webhook may set aside whatever the others have.
+const LEAST_BACKLOG: usize = 16;
+/// Of the backlog's events.
+const MAX_POSTS: usize = 16;
 /// A batch that fails for no clear reason is tried whole for this long, so that a hiccup reorders nothing.
 const BATCH_PATIENCE: Duration = Duration::from_secs(5);
 /// The backlog's events go one after another, but none waits longer than this for a request that hangs.
@@ -38,7 +47,7 @@ pub struct WebhookView {
     pub error: Option<String>,
     /// How many events the server has not taken, though the node has gone past them.
     pub refused: usize,
-    /// The oldest 100 of them.
+    /// The oldest 100 of them, or fewer if over 20 webhooks have some.
     pub events: Vec<RefusedEvent>,
 }
 
@@ -51,6 +60,8 @@ pub struct Hook {
     changed: Notify,
     /// It is held while anything is written.
     saved: tokio::sync::Mutex<Saved>,
+    /// By all webhooks.
+    set_aside: Arc<AtomicUsize>,
 }
 
 struct Saved {
@@ -63,10 +74,44 @@ struct State {
     endpoint: Arc<Endpoint>,
     backlog: Backlog,
     error: Option<String>,
+    /// Says that it can set no more aside.
+    full: Option<String>,
     /// Every event before it is delivered or in the backlog. It is taken when it is saved.
     passed: Option<Cursor>,
     /// In this run.
     has_delivered: bool,
+    /// Its last post was not answered, or not as a sound server would.
+    is_ailing: bool,
+}
+
+/// How the tries of one batch have gone.
+#[derive(Default)]
+struct Setbacks {
+    failures: u32,
+    suspect_since: Option<Instant>,
+}
+
+impl Setbacks {
+    /// How long until the batch is tried again. `None` sets its events aside, which a server's own trouble never does.
+    fn note(&mut self, blame: Blame, began: Instant) -> Option<Duration> {
+        match blame {
+            Blame::Events => return None,
+            Blame::Unknown if self.suspect_since.get_or_insert(began).elapsed() >= BATCH_PATIENCE => {
+                return None;
+            }
+            // A server that has just come back gets the short pauses again.
+            Blame::Unknown if self.suspect_since == Some(began) => self.failures = 1,
+            Blame::Unknown => self.failures += 1,
+            Blame::Server => (self.failures, self.suspect_since) = (self.failures + 1, None),
+        }
+        Some(pause_after(self.failures))
+    }
+}
+
+impl Drop for Hook {
+    fn drop(&mut self) {
+        self.change(|state| state.backlog = Backlog::default());
+    }
 }
 
 impl Hook {
@@ -76,6 +121,7 @@ impl Hook {
         after: Cursor,
         endpoint: Endpoint,
         place: Place,
+        set_aside: Arc<AtomicUsize>,
     ) -> Arc<Self> {
         let backlog = Backlog::from_iter([]);
         let saved = Saved { place, version: backlog.version }.into();
@@ -83,22 +129,27 @@ impl Hook {
             endpoint: endpoint.into(),
             backlog,
             error: None,
+            full: None,
             passed: None,
             has_delivered: false,
+            is_ailing: false,
         });
-        Arc::new(Self { name, account, after, state, changed: Notify::new(), saved })
+        Arc::new(Self { name, account, after, state, changed: Notify::new(), saved, set_aside })
     }
 
-    pub fn view(&self, sight: Sight) -> WebhookView {
-        let State { backlog, error, .. } = &*self.state();
-        let events = backlog.view(MAX_SHOWN).into_iter().map(|event| sight.of(event)).collect();
-        WebhookView { error: error.clone(), refused: backlog.len(), events }
+    pub(super) async fn view(&self, source: &Events, most: usize, sight: Sight) -> WebhookView {
+        let (error, refused, oldest) = {
+            let State { backlog, error, full, .. } = &*self.state();
+            (full.clone().or(error.clone()), backlog.len(), backlog.oldest(most))
+        };
+        let events = join_all(oldest.into_iter().map(async |entry| sight.of(entry.view(source).await))).await;
+        WebhookView { error, refused, events }
     }
 
     /// Whether new events are getting through, and how many are refused.
     pub fn health(&self) -> (bool, usize) {
         let state = self.state();
-        (state.error.is_none(), state.backlog.len())
+        (state.error.is_none() && state.full.is_none(), state.backlog.len())
     }
 
     /// Gives up on a refused event. Says whether that is on disk.
@@ -114,7 +165,7 @@ impl Hook {
     pub(super) async fn run(self: Arc<Self>, events: Events) {
         let mut cursor = self.resume().await;
         // It came from a damaged file, or from an `after` that has since been put right.
-        let tried = events.follow(self.account, Some(cursor)).read().await;
+        let tried = events.follow(self.account, Some(cursor)).read_up_to(1).await;
         if tried.is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput) {
             cursor = self.after;
         }
@@ -122,7 +173,7 @@ impl Hook {
         tokio::join!(
             self.follow(follower),
             self.keep_first_delivery(),
-            self.drain_backlog(),
+            self.drain_backlog(&events),
             self.keep_backlog(),
             self.keep_cursor()
         );
@@ -137,76 +188,108 @@ impl Hook {
         cursor
     }
 
+    /// Events are in memory only while they are being posted, and are read again for the next try.
     async fn follow(&self, mut follower: Follower) {
+        let mut setbacks = Setbacks::default();
         loop {
-            match follower.read().await {
-                Ok(events) if events.is_empty() => {}
-                Ok(events) => {
-                    for batch in events.chunks(MAX_BATCH) {
-                        self.deliver(batch.iter().map(Parcel::from).collect()).await;
-                    }
-                    self.change(|state| state.passed = Some(follower.position()));
-                }
+            let (room, mut ahead) = (self.await_room().await, follower.clone());
+            let turn = self.turn().await;
+            let endpoint = self.state().endpoint.clone();
+            let pause = match ahead.read_up_to(room.min(MAX_BATCH)).await {
+                Ok(events) if events.is_empty() => None,
+                Ok(events) => self.deliver(&endpoint, events, ahead.position(), &mut setbacks).await,
                 Err(error) => {
                     let cursor = follower.position();
                     tracing::error!(webhook = %self.name, %cursor, %error, "a webhook cannot read its events");
                     self.state().error = Some(format!("its events cannot be read: {error}"));
-                    sleep(MAX_RETRY_PAUSE).await;
-                    continue;
+                    Some(MAX_RETRY_PAUSE)
+                }
+            };
+            drop(turn);
+            match pause {
+                Some(pause) => {
+                    _ = timeout(pause, self.until(|state| !Arc::ptr_eq(&state.endpoint, &endpoint))).await
+                }
+                None => {
+                    (follower, setbacks) = (ahead, Setbacks::default());
+                    follower.wait().await;
                 }
             }
-            follower.wait().await;
         }
     }
 
-    /// Returns once each event is delivered or in the backlog.
-    async fn deliver(&self, parcels: Vec<Parcel>) {
-        if self.state().backlog.len() >= MAX_BACKLOG {
-            self.state().error = Some(format!("{MAX_BACKLOG} events are refused, so new ones wait"));
-        }
-        // What a refused batch left in the backlog is older, and goes first.
-        self.until(|state| state.backlog.len() < MAX_BACKLOG && state.backlog.next_due() != Some(None)).await;
-        let mut batch = Vec::new();
-        self.change(|State { backlog, .. }| {
-            for parcel in parcels {
-                if backlog.holds_up(&parcel) { backlog.push(parcel) } else { batch.push(parcel) }
-            }
-        });
-        if !batch.is_empty() && !self.post_batch(&batch).await {
-            self.change(|state| batch.into_iter().for_each(|parcel| state.backlog.push(parcel)));
-        }
-        self.state().error = None;
-    }
-
-    /// Says whether the batch was taken. While the server is the trouble, it never gives up.
-    async fn post_batch(&self, batch: &[Parcel]) -> bool {
-        let (mut failures, mut suspect_since) = (0, None);
+    /// How many more events it may set aside.
+    async fn await_room(&self) -> usize {
         loop {
-            let (endpoint, began) = (self.state().endpoint.clone(), Instant::now());
-            let Err(failure) = endpoint.post(batch).await else {
-                self.change(|state| state.has_delivered = true);
-                return true;
-            };
+            // What a refused batch left in the backlog is older, and goes first.
+            self.until(|state| state.backlog.next_due() != Some(None)).await;
+            let own = self.state().backlog.len();
+            let shared = MAX_SET_ASIDE.saturating_sub(self.set_aside.load(Relaxed) + own) / 2;
+            let room = shared.min(MAX_BACKLOG.saturating_sub(own)).max(LEAST_BACKLOG.saturating_sub(own));
+            let full = (room == 0).then(|| format!("{own} events are refused, so new ones wait"));
+            self.state().full = full;
+            if room > 0 {
+                return room;
+            }
+            // Another webhook may make room too.
+            _ = timeout(SAVE_BACKLOG_EVERY, self.until(|state| state.backlog.len() < own)).await;
+        }
+    }
+
+    async fn turn(&self) -> SemaphorePermit<'static> {
+        let part = if self.state().is_ailing { &FOR_AILING_WEBHOOKS } else { &FOR_WEBHOOKS };
+        part.acquire().await.expect("it is never closed")
+    }
+
+    /// Gives the pause before another try, unless each event is now delivered or in the backlog.
+    async fn deliver(
+        &self,
+        endpoint: &Endpoint,
+        events: Vec<Event>,
+        passed: Cursor,
+        setbacks: &mut Setbacks,
+    ) -> Option<Duration> {
+        let (mut batch, mut letters, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
+        {
+            let backlog = &self.state().backlog;
+            for event in events {
+                let parcel = Parcel::from(&event);
+                if backlog.holds_up(&parcel) {
+                    waiting.push(parcel);
+                } else {
+                    batch.push(parcel);
+                    letters.push(Letter::from(&event));
+                }
+            }
+        }
+        let began = Instant::now();
+        if !letters.is_empty()
+            && let Err(failure) = self.post(endpoint, &letters).await
+        {
             tracing::warn!(webhook = %self.name, "a webhook was not delivered: {}", failure.message);
             self.state().error = Some(failure.message);
-            match failure.blame {
-                Blame::Events => return false,
-                Blame::Unknown if suspect_since.get_or_insert(began).elapsed() >= BATCH_PATIENCE => {
-                    return false;
-                }
-                // A server that has just come back gets the short pauses again.
-                Blame::Unknown if suspect_since == Some(began) => failures = 1,
-                Blame::Unknown => failures += 1,
-                Blame::Server => (failures, suspect_since) = (failures + 1, None),
+            if let Some(pause) = setbacks.note(failure.blame, began) {
+                return Some(pause);
             }
-            tokio::select! {
-                () = sleep(pause_after(failures)) => {}
-                () = self.until(|state| !Arc::ptr_eq(&state.endpoint, &endpoint)) => {}
-            }
+            waiting.extend(batch);
         }
+        self.change(|state| {
+            waiting.into_iter().for_each(|parcel| state.backlog.push(parcel.into()));
+            (state.error, state.passed) = (None, Some(passed));
+        });
+        None
     }
 
-    async fn drain_backlog(&self) {
+    async fn post(&self, endpoint: &Endpoint, letters: &[Letter]) -> Result<(), Failure> {
+        let outcome = endpoint.post(letters).await;
+        self.change(|state| {
+            state.has_delivered |= outcome.is_ok();
+            state.is_ailing = outcome.as_ref().is_err_and(|failure| failure.blame != Blame::Events);
+        });
+        outcome
+    }
+
+    async fn drain_backlog(&self, events: &Events) {
         let mut posts = FuturesUnordered::new();
         let (mut next_post, mut next_retry) = (Instant::now(), Instant::now());
         loop {
@@ -215,9 +298,9 @@ impl Hook {
             let start = due.map(|due| due.map_or(next_post, |due| due.max(next_post).max(next_retry)));
             tokio::select! {
                 () = changed => {}
-                () = sleep_until(start.unwrap_or(next_post)), if start.is_some() => {
+                () = sleep_until(start.unwrap_or(next_post)), if start.is_some() && posts.len() < MAX_POSTS => {
                     if let Some(parcel) = self.change(|state| state.backlog.begin()) {
-                        posts.push(self.post_alone(parcel));
+                        posts.push(self.post_alone(parcel, events));
                         next_post = Instant::now() + STAGGER;
                     }
                 }
@@ -229,14 +312,15 @@ impl Hook {
         }
     }
 
-    async fn post_alone(&self, parcel: Arc<Parcel>) -> bool {
+    async fn post_alone(&self, parcel: Arc<Parcel>, events: &Events) -> bool {
+        let _turn = self.turn().await;
         let endpoint = self.state().endpoint.clone();
-        let outcome = endpoint.post(slice::from_ref(&parcel)).await.map_err(|failure| failure.message);
+        let outcome = match parcel.open(events).await {
+            Ok(letter) => self.post(&endpoint, &[letter]).await.map_err(|failure| failure.message),
+            Err(error) => Err(format!("it cannot be read: {error}")),
+        };
         let is_taken = outcome.is_ok();
-        self.change(|state| {
-            state.has_delivered |= is_taken;
-            state.backlog.finish(&parcel, outcome)
-        });
+        self.change(|state| state.backlog.finish(&parcel, outcome));
         is_taken
     }
 
@@ -295,7 +379,11 @@ impl Hook {
     }
 
     fn change<T>(&self, act: impl FnOnce(&mut State) -> T) -> T {
-        let result = act(&mut self.state());
+        let mut state = self.state();
+        let before = state.backlog.len();
+        let result = act(&mut state);
+        self.set_aside.fetch_add(state.backlog.len().wrapping_sub(before), Relaxed);
+        drop(state);
         self.changed.notify_waiters();
         result
     }

@@ -10,19 +10,22 @@ mod place;
 #[cfg(test)]
 mod tests;
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use tallow_engine::Webhook;
+use tallow_engine::business::Sight;
 use tallow_money::Name;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
-use self::endpoint::Endpoint;
+use self::endpoint::{Endpoint, client_for};
 use self::files::{load, save};
 pub use self::hook::{Hook, WebhookView};
 use self::place::Place;
@@ -32,6 +35,8 @@ use crate::runtime::NodeHandle;
 
 /// A crash can forget the notices of this long before it.
 const SAVE_NOTICES_EVERY: Duration = Duration::from_millis(250);
+const MAX_SHOWN: usize = 100;
+const MAX_SHOWN_IN_ALL: usize = 2_048;
 const NOTICES: &str = "notices.json";
 
 /// The webhooks in force, for the API to show.
@@ -41,6 +46,20 @@ pub struct Hooks(Mutex<BTreeMap<Name, Arc<Hook>>>);
 impl Hooks {
     pub fn all(&self) -> MutexGuard<'_, BTreeMap<Name, Arc<Hook>>> {
         self.0.lock().expect("nothing panics while it holds the webhooks")
+    }
+}
+
+impl Events {
+    pub async fn webhook_views(&self, sight: Sight) -> BTreeMap<Name, WebhookView> {
+        let (hooks, mut views) = (self.webhooks.all().clone(), BTreeMap::new());
+        let refusing = hooks.values().filter(|hook| hook.health().1 > 0).count();
+        for (name, hook) in hooks {
+            views.insert(
+                name,
+                hook.view(self, MAX_SHOWN.min(MAX_SHOWN_IN_ALL / refusing.max(1)), sight).await,
+            );
+        }
+        views
     }
 }
 
@@ -56,6 +75,8 @@ struct Supervisor {
     runtime: Option<Handle>,
     tasks: BTreeMap<Name, Task>,
     notice_keeper: Option<AbortHandle>,
+    /// How many events all of them have set aside.
+    set_aside: Arc<AtomicUsize>,
 }
 
 enum Task {
@@ -67,8 +88,15 @@ impl Webhooks {
     /// Comes before the node gives its first notice.
     pub fn open(folder: PathBuf, events: Events, node: NodeHandle) -> Self {
         events.notices.restore(load(&folder.join(NOTICES)).unwrap_or_default());
-        let supervisor =
-            Supervisor { folder, events, node, runtime: None, tasks: BTreeMap::new(), notice_keeper: None };
+        let supervisor = Supervisor {
+            folder,
+            events,
+            node,
+            runtime: None,
+            tasks: BTreeMap::new(),
+            notice_keeper: None,
+            set_aside: Arc::default(),
+        };
         Self(Arc::new(Mutex::new(supervisor)))
     }
 
@@ -84,16 +112,19 @@ impl Webhooks {
         let supervisor = &mut *self.supervisor();
         let (old, mut hooks) = (supervisor.events.webhooks.all().clone(), BTreeMap::new());
         let (mut kept, mut added) = (BTreeMap::new(), Vec::new());
-        for (name, config) in configs {
-            let endpoint = Endpoint::new(&config).with_context(|| format!("webhook {name}"))?;
-            let after = webhook_start(&config).map_err(anyhow::Error::msg)?;
+        let http = LazyCell::new(|| client_for(configs.len()));
+        for (&name, config) in &configs {
+            let http = http.as_ref().map_err(|error| anyhow!("{error}"))?.clone();
+            let endpoint = Endpoint::new(config, http).with_context(|| format!("webhook {name}"))?;
+            let after = webhook_start(config).map_err(anyhow::Error::msg)?;
             if let Some(hook) = old.get(&name).filter(|it| (it.account, it.after) == (config.account, after))
             {
                 kept.insert(name, endpoint);
                 hooks.insert(name, hook.clone());
             } else {
                 let place = Place::new(name, config.account, &supervisor.folder, supervisor.node.clone());
-                let hook = Hook::new(name, config.account, after, endpoint, place);
+                let hook =
+                    Hook::new(name, config.account, after, endpoint, place, supervisor.set_aside.clone());
                 added.push((name, Task::Waiting(hook.clone())));
                 hooks.insert(name, hook);
             }

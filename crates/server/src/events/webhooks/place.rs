@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tallow_engine::{Reply, Request, Webhook};
@@ -34,14 +35,14 @@ impl Place {
     }
 
     /// Where the webhook was. One that is new, has delivered nothing, or has been given another account, begins `after`.
-    pub async fn resume(&mut self, after: Cursor) -> (Cursor, Vec<Parcel>) {
+    pub async fn resume(&mut self, after: Cursor) -> (Cursor, Vec<Arc<Parcel>>) {
         let place = self.find_or_begin(after).await;
         // The journal has it now, and a later webhook of this name must not find them.
         self.files.iter().for_each(|file| _ = std::fs::remove_file(file));
         place
     }
 
-    async fn find_or_begin(&mut self, after: Cursor) -> (Cursor, Vec<Parcel>) {
+    async fn find_or_begin(&mut self, after: Cursor) -> (Cursor, Vec<Arc<Parcel>>) {
         let mut marks = self.fetch().await;
         let account = marks.remove(&self.account_name());
         let has_new_start = marks.remove(&self.start_name()).is_some_and(|start| start != after.to_string());
@@ -62,18 +63,19 @@ impl Place {
         (cursor, parcels)
     }
 
-    fn read_files(&self) -> Option<(Cursor, Vec<Parcel>)> {
+    fn read_files(&self) -> Option<(Cursor, Vec<Arc<Parcel>>)> {
         let [cursor, refused] = &self.files;
         // Without its refused events, the cursor would skip them.
-        Some((load(cursor)?, if refused.exists() { load(refused)? } else { Vec::new() }))
+        let parcels: Vec<Parcel> = if refused.exists() { load(refused)? } else { Vec::new() };
+        Some((load(cursor)?, parcels.into_iter().map(Arc::new).collect()))
     }
 
-    fn read(&mut self, mut marks: BTreeMap<String, String>) -> Option<(Cursor, Vec<Parcel>)> {
+    fn read(&mut self, mut marks: BTreeMap<String, String>) -> Option<(Cursor, Vec<Arc<Parcel>>)> {
         let cursor = marks.remove(&self.cursor_name())?.parse().expect("the journal holds what we wrote");
         let read = |(name, value): (String, String)| {
             let parcel: Parcel = serde_json::from_str(&value).ok()?;
             self.numbers.insert(parcel.id.clone(), name.rsplit_once(' ')?.1.parse().ok()?);
-            Some(parcel)
+            Some(Arc::new(parcel))
         };
         Some((
             cursor,
@@ -96,7 +98,7 @@ impl Place {
     }
 
     /// Says whether it is durable.
-    pub async fn write(&mut self, cursor: Option<Cursor>, parcels: Option<&[Parcel]>) -> bool {
+    pub async fn write(&mut self, cursor: Option<Cursor>, parcels: Option<&[Arc<Parcel>]>) -> bool {
         self.write_with(Vec::new(), cursor, parcels).await
     }
 
@@ -104,7 +106,7 @@ impl Place {
         &mut self,
         mut marks: Vec<(String, Option<String>)>,
         cursor: Option<Cursor>,
-        parcels: Option<&[Parcel]>,
+        parcels: Option<&[Arc<Parcel>]>,
     ) -> bool {
         marks.extend(cursor.map(|cursor| (self.cursor_name(), Some(cursor.to_string()))));
         let numbers = parcels.map(|parcels| self.compare(parcels, &mut marks));
@@ -116,7 +118,11 @@ impl Place {
     }
 
     /// Adds the marks that bring the journal to these parcels, and returns their numbers.
-    fn compare(&self, parcels: &[Parcel], marks: &mut Vec<(String, Option<String>)>) -> HashMap<String, u64> {
+    fn compare(
+        &self,
+        parcels: &[Arc<Parcel>],
+        marks: &mut Vec<(String, Option<String>)>,
+    ) -> HashMap<String, u64> {
         let (mut numbers, ids) =
             (self.numbers.clone(), HashSet::<_>::from_iter(parcels.iter().map(|parcel| &parcel.id)));
         let next = numbers.values().max().map_or(0, |last| last + 1);
@@ -127,7 +133,10 @@ impl Place {
             (next..).zip(parcels.iter().filter(|parcel| !self.numbers.contains_key(&parcel.id)))
         {
             numbers.insert(parcel.id.clone(), number);
-            marks.push((self.name_of(number), Some(serde_json::to_string(parcel).expect("it has no maps"))));
+            marks.push((
+                self.name_of(number),
+                Some(serde_json::to_string(&**parcel).expect("it has no maps")),
+            ));
         }
         numbers
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{HeaderMap, StatusCode};
 use data_encoding::BASE64;
+use futures_util::FutureExt;
 use serde_json::Value;
 use tallow_engine::{Event as Notice, Refusal, Reply, Request};
 use tallow_wire::{SecretKey, hmac};
@@ -126,10 +127,9 @@ impl Rig {
     }
 
     fn refused(&self) -> Vec<Value> {
-        serde_json::to_value(self.hook().view(tallow_engine::business::Sight::Full)).unwrap()["events"]
-            .as_array()
-            .unwrap()
-            .clone()
+        let views = self.events.webhook_views(tallow_engine::business::Sight::Full).now_or_never();
+        let views = serde_json::to_value(views.expect("notices need no reading")).unwrap();
+        views["shop"]["events"].as_array().unwrap().clone()
     }
 
     async fn until(&self, holds: impl Fn(&Self) -> bool) {

@@ -1,11 +1,11 @@
 //! Lookups that other threads make for the logic, and what they have lately found.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::{Arc, LazyLock, Mutex, OnceLock, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use tallow_journal::{Entry, EntryKey, Whereabouts, is_damage};
-use tokio::runtime::{Builder, Runtime};
+use tallow_net::Crew;
 
 use super::reach::{Reach, needed};
 use super::{HistoryReader, Stretch, lock};
@@ -15,14 +15,8 @@ const MAX_KEPT: usize = 65_536;
 const FAILURE_SHOWS: Duration = Duration::from_secs(1);
 
 /// Apart, so that a store that hangs holds up no read of the disk. Their threads come and go with the work.
-static FOR_DISK: LazyLock<Runtime> = LazyLock::new(|| pool(8));
-static FOR_STORE: LazyLock<Runtime> = LazyLock::new(|| pool(64));
-
-fn pool(threads: usize) -> Runtime {
-    let built =
-        Builder::new_current_thread().thread_name("history-fetch").max_blocking_threads(threads).build();
-    built.expect("it has no driver that could fail")
-}
+static FOR_DISK: Crew = Crew::new("history-fetch", 8);
+static FOR_STORE: Crew = Crew::new("history-fetch", 16);
 
 #[derive(Default)]
 pub struct Fetches {
@@ -85,10 +79,12 @@ impl Fetches {
         }
         let (history, outcome) = (history.clone(), Arc::new(OnceLock::new()));
         self.stretches.insert(place, outcome.clone());
-        FOR_STORE.spawn_blocking(move || {
-            outcome.set(history.after(place, None).map_err(|_| Instant::now())).ok();
+        let fetched = outcome.clone();
+        let sent = FOR_STORE.run(move || {
+            fetched.set(history.after(place, None).map_err(|_| Instant::now())).ok();
             history.shared.surroundings.waker.wake_by_ref();
         });
+        sent.unwrap_or_else(|_| _ = outcome.set(Err(Instant::now())));
         false
     }
 
@@ -107,7 +103,8 @@ impl Fetches {
 
 fn send_for(history: HistoryReader, key: EntryKey, place: Whereabouts, fetch: Weak<Mutex<Fetch>>) {
     let pool = if place == Whereabouts::OnDisk { &FOR_DISK } else { &FOR_STORE };
-    pool.spawn_blocking(move || {
+    let (unsent, waker) = (fetch.clone(), history.shared.surroundings.waker.clone());
+    let sent = pool.run(move || {
         let Some(state) = fetch.upgrade() else { return };
         let found = history.find_within(&key, Reach(place));
         let further = found.as_ref().err().and_then(needed);
@@ -122,4 +119,13 @@ fn send_for(history: HistoryReader, key: EntryKey, place: Whereabouts, fetch: We
         history.shared.surroundings.waker.wake_by_ref();
         further.into_iter().for_each(|further| send_for(history.clone(), key, further, fetch.clone()));
     });
+    // Without a thread the logic reads the disk itself, and the store is out of reach.
+    if let (Err(_), Some(state)) = (sent, unsent.upgrade()) {
+        *lock(&state) = if place == Whereabouts::OnDisk {
+            Fetch::From(Whereabouts::AtHand)
+        } else {
+            Fetch::Failed(Instant::now())
+        };
+        waker.wake();
+    }
 }

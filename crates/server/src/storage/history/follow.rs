@@ -19,6 +19,8 @@ const MAX_WALK: usize = 256;
 pub struct Stretch {
     /// Oldest first, each with the place that follows it. An entry that was replaced later is listed too.
     pub entries: Vec<(Entry, u64)>,
+    /// Where each of them begins.
+    pub places: Vec<u64>,
     /// Where to go on from.
     pub next: u64,
 }
@@ -56,7 +58,7 @@ impl HistoryReader {
     pub fn after(&self, place: u64, owner: Option<&str>) -> io::Result<Stretch> {
         let end = self.end()?;
         if place == end {
-            return Ok(Stretch { entries: Vec::new(), next: end });
+            return Ok(Stretch { next: end, ..Stretch::default() });
         }
         let foreign =
             || io::Error::new(io::ErrorKind::InvalidInput, "this cursor is not from this node's history");
@@ -65,9 +67,17 @@ impl HistoryReader {
         if let Some(stretch) = self.walk(owner, place, end)? {
             return Ok(stretch);
         }
-        let mut stretch = self.scan(place, most)?;
-        stretch.entries.retain(|(entry, _)| entry.owner == owner);
-        Ok(stretch)
+        let Stretch { entries, places, next } = self.scan(place, most)?;
+        let (entries, places) =
+            entries.into_iter().zip(places).filter(|((entry, _), _)| entry.owner == owner).unzip();
+        Ok(Stretch { entries, places, next })
+    }
+
+    /// The entry that begins there, and the place that follows it.
+    pub fn entry_at(&self, place: u64) -> io::Result<(Entry, u64)> {
+        let row = self.known_row(place)?;
+        let next = place + row.encode(self.salt()).len() as u64;
+        Ok((row.entry, next))
     }
 
     /// At most `most` bytes, which end where the memory or the file that has the first of them does.
@@ -79,8 +89,9 @@ impl HistoryReader {
 
     pub(super) fn scan(&self, place: u64, most: usize) -> io::Result<Stretch> {
         let bytes = self.bytes_from(place, most)?;
-        let (mut stretch, mut rest) = (Stretch { entries: Vec::new(), next: place }, &bytes[..]);
+        let (mut stretch, mut rest) = (Stretch { next: place, ..Stretch::default() }, &bytes[..]);
         while let Some((row, length)) = self.decode(rest).zip(checked_length(rest)) {
+            stretch.places.push(stretch.next);
             (stretch.next, rest) = (stretch.next + length as u64, &rest[length..]);
             stretch.entries.push((row.entry, stretch.next));
         }
@@ -97,10 +108,10 @@ impl HistoryReader {
             let row = self.known_row(offset)?;
             let next = offset + row.encode(self.salt()).len() as u64;
             previous = row.previous;
-            entries.push((row.entry, next));
+            entries.push(((row.entry, next), offset));
         }
-        let next = entries.first().map_or(end, |(_, next)| end.max(*next));
-        entries.reverse();
-        Ok(Some(Stretch { entries, next }))
+        let next = entries.first().map_or(end, |((_, next), _)| end.max(*next));
+        let (entries, places) = entries.into_iter().rev().unzip();
+        Ok(Some(Stretch { entries, places, next }))
     }
 }

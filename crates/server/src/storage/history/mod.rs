@@ -164,8 +164,9 @@ impl HistoryIndex {
             grown: Notify::new(),
         };
         let reader = HistoryReader { shared: shared.into() };
+        upkeep::THREADS.keep_one()?;
         let upkeep = Upkeep::new(reader.clone());
-        let loading = has_runs.then(|| upkeep.spawn("history-load", |it| it.load_filters())).transpose()?;
+        let loading = has_runs.then(|| upkeep.spawn(|it| it.load_filters())).transpose()?;
         let (flush, shelving, shelved, adopting, fetches) = Default::default();
         Ok(Self {
             reader,
@@ -197,7 +198,7 @@ impl HistoryIndex {
             self.finish_flush()?;
         }
         if self.gathered >= FLUSH_BYTES && self.flush.is_none() && self.upkeep.stored().has_its_runs() {
-            (self.flush, self.gathered) = (Some(self.upkeep.spawn("history", Upkeep::flush)?), 0);
+            (self.flush, self.gathered) = (Some(self.upkeep.spawn(Upkeep::flush)?), 0);
         }
         Ok(())
     }
@@ -298,7 +299,7 @@ impl History for HistoryIndex {
                 }
                 Ok(())
             };
-            self.shelving = Some(self.upkeep.spawn("history-shelf", work)?);
+            self.shelving = Some(self.upkeep.spawn(work)?);
             self.shelved = Some((retention, Instant::now()));
             // It is followed only once the files reach as far.
             if (self.upkeep.stored().empty_successor().indexed + 1..=self.indexed).contains(&shelved.indexed)
@@ -335,7 +336,7 @@ impl History for HistoryIndex {
             sender.send(opened.ok()).ok();
             shared.surroundings.waker.wake_by_ref();
         };
-        thread::Builder::new().spawn(work).map(|_| false)
+        upkeep::THREADS.run(work).map(|()| false)
     }
 
     fn began_at(&mut self) -> Option<WallTime> {
@@ -382,7 +383,7 @@ impl History for HistoryIndex {
     }
 
     fn values_after(&mut self, place: u64) -> io::Result<(Vec<Vec<u8>>, u64)> {
-        let Stretch { entries, next } =
+        let Stretch { entries, next, .. } =
             self.fetches.take_stretch(place).map_or_else(|| self.reader.after(place, None), Ok)?;
         Ok((entries.into_iter().map(|(entry, _)| entry.value).collect(), next))
     }

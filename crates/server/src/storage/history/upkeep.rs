@@ -4,9 +4,11 @@
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
-use std::thread::{self, JoinHandle};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
 use std::time::Duration;
+
+use tallow_net::Crew;
 
 use super::run::{Run, Slot};
 use super::stored::Stored;
@@ -19,7 +21,19 @@ const FLUSH_NAMES: u64 = 1 << 16;
 /// A lookup that began before a merge ended is nearly always over after this long.
 const LAST_LOOKUP: Duration = Duration::from_millis(5);
 
-pub type Work = JoinHandle<io::Result<()>>;
+/// One of them is there from the start, so a flush never lacks a thread.
+pub static THREADS: Crew = Crew::new("history", 16);
+
+pub struct Work {
+    is_finished: Arc<AtomicBool>,
+    outcome: mpsc::Receiver<io::Result<()>>,
+}
+
+impl Work {
+    pub fn is_finished(&self) -> bool {
+        self.is_finished.load(Relaxed)
+    }
+}
 
 pub struct Upkeep {
     pub history: HistoryReader,
@@ -49,14 +63,21 @@ impl Upkeep {
 
     pub fn spawn(
         self: &Arc<Self>,
-        name: &str,
         work: impl FnOnce(&Arc<Self>) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Work> {
-        let upkeep = self.clone();
-        thread::Builder::new().name(name.into()).spawn(move || match work(&upkeep) {
-            Err(_) if upkeep.is_stopping.load(Relaxed) => Ok(()),
-            ended => ended.map_err(|error| upkeep.stored().note_damage(error)),
-        })
+        let (upkeep, (sender, outcome), is_finished) =
+            (self.clone(), mpsc::channel(), Arc::<AtomicBool>::default());
+        let finishing = is_finished.clone();
+        THREADS.run(move || {
+            let ended = match work(&upkeep) {
+                Err(_) if upkeep.is_stopping.load(Relaxed) => Ok(()),
+                ended => ended.map_err(|error| upkeep.stored().note_damage(error)),
+            };
+            drop(upkeep);
+            sender.send(ended).ok();
+            finishing.store(true, Relaxed);
+        })?;
+        Ok(Work { is_finished, outcome })
     }
 
     /// Until a run has its filter, each lookup reads it.
@@ -91,7 +112,7 @@ impl Upkeep {
         let (id, taken) = self.choose(0, most)?;
         if taken.len() > 1 {
             let names = taken.iter().map(|run| run.shape.names).sum();
-            let work = self.spawn("history-merge", move |it| it.write(id, Vec::new(), taken, |_| {}))?;
+            let work = self.spawn(move |it| it.write(id, Vec::new(), taken, |_| {}))?;
             lock(&self.merges).push(Merge { id, names, work });
         }
         Ok(())
@@ -161,5 +182,5 @@ impl Upkeep {
 }
 
 pub fn finish(work: Work) -> io::Result<()> {
-    work.join().expect("the index's upkeep does not panic")
+    work.outcome.recv().expect("the index's upkeep does not panic")
 }
