@@ -206,7 +206,7 @@ def nodes_lose_only_on_their_lanes(evidence: Evidence) -> Iterator[str]:
             yield f"{node.name} paid for more than it was paid for: {margins}"
         for method in METHODS:
             rows = [row for row in evidence.books[node.name]["income"] if row["method"] == method]
-            gains = sum(total(rows, part) for part in ("forwarding_fees", "spread", "recovered", "bought"))
+            gains = sum(total(rows, part) for part in ("forwarding_fees", "surplus", "spread", "recovered", "bought"))
             if margins[method] != gains - total(rows, "sold"):
                 yield f"{node.name} has gained {margins[method]} {method}, and its income shows {rows}"
 

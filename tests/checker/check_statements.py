@@ -81,6 +81,7 @@ def income_has_every_fee(evidence: Evidence) -> Iterator[str]:
         if (shown := total(rows, "customer_fees")) != (fees := total(evidence.history(node.name, "fee", TILL))):
             yield f"{node.name} shows {shown} of customers' fees, and collected {fees}"
         for row in rows:
-            gains = sum(Decimal(row[part]) for part in ("customer_fees", "forwarding_fees", "spread", "recovered"))
+            parts = ("customer_fees", "forwarding_fees", "surplus", "spread", "recovered")
+            gains = sum(Decimal(row[part]) for part in parts)
             if Decimal(row["net_income"]) != gains + Decimal(row["underwriting"]) - Decimal(row["losses"]):
                 yield f"the income of {node.name} does not add up: {row}"

@@ -6,7 +6,7 @@
 mod bookings;
 mod budgets;
 mod free_rows;
-mod policies;
+pub(crate) mod policies;
 mod posting;
 mod recount;
 mod reviews;

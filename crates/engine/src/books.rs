@@ -99,6 +99,7 @@ impl Books {
                 frozen: false,
                 agreed: false,
                 is_doubted: false,
+                peer_lacks_account: false,
                 reserved: Total::ZERO,
                 packets_sent: 0,
                 peak_credit_in: Total::ZERO,
@@ -170,7 +171,13 @@ impl Books {
 
     fn explain(&self, id: LaneId, full: Full) -> Full {
         let hub = self[id].method.hub();
-        if full == Full::Credit && self.outages.was_down(hub) { Full::Dry(hub) } else { full }
+        match full {
+            Full::Credit if self.outages.was_down(hub) => Full::Dry(hub),
+            Full::Credit if self[id].peer_lacks_account && self[id].sendable() == Total::ZERO => {
+                Full::NoAccount
+            }
+            full => full,
+        }
     }
 
     /// Has funding look at a lane that was full for want of credit.

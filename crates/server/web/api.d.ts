@@ -282,6 +282,7 @@ declare namespace Api {
     | "method"
     | "customer_fees"
     | "forwarding_fees"
+    | "surplus"
     | "spread"
     | "underwriting"
     | "recovered"

@@ -67,7 +67,7 @@ export async function showBooks() {
   ]);
   const rows = income.methods.map((it) => [
     it.method,
-    ...[it.customer_fees, it.forwarding_fees, it.spread, it.underwriting, it.recovered, it.losses].map(
+    ...[it.customer_fees, it.forwarding_fees, it.surplus, it.spread, it.underwriting, it.recovered, it.losses].map(
       signed,
     ),
     el("b", signed(it.net_income)),
@@ -76,6 +76,7 @@ export async function showBooks() {
     "~Method",
     ">Customers' fees",
     ">Forwarding",
+    ">Surplus",
     ">Spread",
     ">Underwriting",
     ">Recovered",

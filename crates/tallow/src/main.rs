@@ -166,6 +166,7 @@ fn may_be_repeat(matches: &ArgMatches) -> bool {
 
 fn main() -> ExitCode {
     let mut matches = Cli::command().get_matches();
+    options::without_conflicts(Cli::command()).get_matches();
     if let Err(cause) = options::check_all_are_used(&matches) {
         clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, cause + "\n").exit();
     }

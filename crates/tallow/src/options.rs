@@ -2,10 +2,18 @@
 
 use std::path::Path;
 
-use clap::ArgMatches;
 use clap::parser::ValueSource;
+use clap::{ArgMatches, Command};
 
 use crate::setup::{OWN_ACCOUNT, describes_hub};
+
+/// Clap forgives an option the lack of one that it `requires`, if a third conflicts with that. So `--accept 1 --cover`
+/// would pass without `--cancel`, and do nothing. A line is read again by this, which knows no conflicts.
+pub fn without_conflicts(command: Command) -> Command {
+    let relaxed =
+        command.mut_args(|arg| arg.conflicts_with(None).required(false).required_unless_present(None));
+    relaxed.mut_subcommands(without_conflicts)
+}
 
 /// A variable of the environment is for all commands, so it may go unused.
 pub fn check_all_are_used(mut matches: &ArgMatches) -> Result<(), String> {
@@ -72,6 +80,26 @@ mod tests {
     use clap::CommandFactory;
 
     use super::*;
+
+    #[test]
+    fn an_option_needs_the_one_that_it_goes_with_whatever_else_is_given() {
+        for (line, is_taken) in [
+            ("payment k --cancel --cover", true),
+            ("payment k --accept 1 --cover", false),
+            ("payment k --refresh --write-off", false),
+            ("payment k --cancel --charge", false),
+            ("pay --file rows.csv --dry-run", true),
+            ("pay --file rows.csv --payee-account 0700", false),
+            ("quote --withdraw k", true),
+            ("quote --withdraw k --unfunded", false),
+            ("quote USD 1 KES --auto --expires-in 5", false),
+            ("route add g.acme --connector acme --method USD@york", false),
+        ] {
+            let read = without_conflicts(crate::Cli::command())
+                .try_get_matches_from(format!("tallow {line}").split(' '));
+            assert_eq!(read.is_ok(), is_taken, "{line}");
+        }
+    }
 
     #[test]
     fn an_option_that_would_be_ignored_is_refused() {

@@ -74,6 +74,10 @@ impl Lane {
     }
 
     pub(crate) fn note_refusal(&mut self, now: Time, limit: LimitName, value: Total) {
+        // No higher limit would help.
+        if self.peer_lacks_account {
+            return;
+        }
         let counted = if limit == LimitName::CapIn { self.counters.earned } else { self.counters.owed };
         self.spells.retain(|spell| now < spell.last + MEMORY);
         let spell = match self.spells.iter().position(|spell| spell.limit == limit) {

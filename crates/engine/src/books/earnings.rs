@@ -7,12 +7,17 @@ use super::Books;
 use crate::business::{Earnings, Totals};
 use crate::store::{LaneId, Party, Record, Transfer};
 
+/// Where it counts that a party was given less than had come for it.
+fn kept_from(to: Party, earnings: &mut Earnings) -> &mut Signed {
+    if matches!(to, Party::Lane(_)) { &mut earnings.forwarding_fees } else { &mut earnings.surplus }
+}
+
 impl Books {
     /// Replay comes here too.
     pub(crate) fn count_earnings(&mut self, &Transfer { from, taken, to, given, fill }: &Transfer) {
         let Some(fill) = fill else {
             if taken != given {
-                self.earnings_of(from).forwarding_fees += taken.total() - given;
+                *kept_from(to, self.earnings_of(from)) += taken.total() - given;
             }
             return;
         };
@@ -20,7 +25,7 @@ impl Books {
         inward.forwarding_fees += taken.total() - fill.taken;
         inward.bought += fill.taken.total();
         let outward = self.earnings_of(to);
-        outward.forwarding_fees += fill.given.total() - given;
+        *kept_from(to, outward) += fill.given.total() - given;
         outward.spread += fill.spread.total();
         outward.sold += fill.given.total() + fill.spread;
     }

@@ -32,6 +32,8 @@ pub struct Lane {
     pub agreed: bool,
     /// The peer has yet to answer a ping. Until it does, no other lane's floor goes into its hold.
     pub is_doubted: bool,
+    /// The hub refused the last top-up, since the peer has no account there.
+    pub peer_lacks_account: bool,
     /// Credit that relayed packets must leave. Funding sets it while the hub account is short.
     pub reserved: Total,
     /// Fulfilled packets that this node has sent on it since the process started.
@@ -60,6 +62,8 @@ pub enum Full {
     Credit,
     /// The same, and none can come while this hub is down.
     Dry(tallow_money::Name),
+    /// The same, until the peer has an account at the hub.
+    NoAccount,
     Value,
     Count,
 }

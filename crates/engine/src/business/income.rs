@@ -16,8 +16,11 @@ use crate::prices::Valuation;
 pub struct Earnings {
     /// What accounts paid for their payments. It is in the balances of the accounts that collect it.
     pub customer_fees: Signed,
-    /// With what was left over when an exact amount arrived.
+    /// What the node kept for relaying.
     pub forwarding_fees: Signed,
+    /// What arrived for its accounts beyond an exact amount.
+    #[serde(default)]
+    pub surplus: Signed,
     /// What a maker paid out under its mid price.
     pub spread: Signed,
     /// What accounts paid for bundles whose Fulfill was lost. A peer that claims those makes a loss of the same size.
@@ -54,7 +57,7 @@ pub struct Income {
     pub method: Method,
     #[serde(flatten)]
     pub earnings: Earnings,
-    /// `customer_fees + forwarding_fees + spread + recovered + underwriting - losses`
+    /// `customer_fees + forwarding_fees + surplus + spread + recovered + underwriting - losses`
     pub net_income: Signed,
 }
 
@@ -70,7 +73,12 @@ impl IncomeStatement {
 
 impl Earnings {
     pub(crate) fn net(&self) -> Signed {
-        self.customer_fees + self.forwarding_fees + self.spread + self.recovered + self.underwriting
+        self.customer_fees
+            + self.forwarding_fees
+            + self.surplus
+            + self.spread
+            + self.recovered
+            + self.underwriting
             - self.losses
     }
 
@@ -78,6 +86,7 @@ impl Earnings {
         Self {
             customer_fees: with(self.customer_fees, other.customer_fees),
             forwarding_fees: with(self.forwarding_fees, other.forwarding_fees),
+            surplus: with(self.surplus, other.surplus),
             spread: with(self.spread, other.spread),
             recovered: with(self.recovered, other.recovered),
             underwriting: with(self.underwriting, other.underwriting),

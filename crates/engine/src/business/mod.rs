@@ -59,6 +59,7 @@ pub use self::invoice::{Incoming, Invoice, InvoiceState, Opener};
 pub use self::payee::{Check, CheckResult, Finding, OpenCheck, PayeeDetails};
 pub(crate) use self::payee::{check_name, compare as compare_names};
 pub use self::payer::Payer;
+pub use self::policy::AccountPolicy;
 pub(crate) use self::policy::Policy;
 pub use self::profit::Profit;
 pub use self::remit::Remit;

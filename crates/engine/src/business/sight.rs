@@ -54,6 +54,12 @@ impl Personal for Payer {
     }
 }
 
+impl Personal for super::policy::AccountPolicy {
+    fn each_detail(&mut self, visit: &mut impl FnMut(&mut String)) {
+        self.holder.iter_mut().for_each(visit);
+    }
+}
+
 impl Personal for PayeeDetails {
     fn each_detail(&mut self, visit: &mut impl FnMut(&mut String)) {
         let Self { name, account } = self;

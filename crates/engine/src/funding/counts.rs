@@ -46,7 +46,7 @@ impl Counts<'_> {
             counted.entry(lane.method).or_default().lanes += lane.counters().net();
         }
         for (method, earnings) in self.books.earned() {
-            counted.entry(method).or_default().fees = earnings.forwarding_fees;
+            counted.entry(method).or_default().fees = earnings.forwarding_fees + earnings.surplus;
         }
         let methods = posted.keys().chain(counted.keys()).copied().chain(self.funding.methods());
         let complete = |method| {

@@ -602,6 +602,9 @@ impl HubClient {
             return;
         };
         let lane = peer.and_then(|peer| parts.books.find(peer, method));
+        if let (Order::Fund { .. }, Some(lane)) = (order, lane) {
+            parts.books[lane].peer_lacks_account = outcome.err() == Some(Refusal::NoAccount);
+        }
         let mut has_paid = false;
         self.with_account(method, |account| match (order, order.movement(), lane) {
             (Order::Fund { .. }, _, Some(lane)) => account.credit.topped_up(now, lane, lasting.is_some()),

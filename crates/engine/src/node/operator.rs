@@ -4,6 +4,7 @@ mod api_tokens;
 mod apply;
 mod learned;
 mod past;
+mod policies;
 mod removed;
 mod retired;
 mod rules;
@@ -65,6 +66,10 @@ impl Node {
         self.check_new_token(cx, settings, change)?;
         self.check_new_methods(settings, change)?;
         let cause = match change {
+            Change::Policy(account, policy) => return self.check_policy(settings, *account, policy),
+            Change::PeerFrozen(name, _) if !settings.peers.contains_key(name) => {
+                format!("frozen_peers.{name}: there is no peer of that name")
+            }
             Change::Peer(name, Some(peer)) if peer.key == self.key => {
                 format!("peer {name} has this node's own key")
             }
@@ -146,6 +151,13 @@ impl Node {
     }
 
     fn enact(&mut self, cx: &mut Context<'_>, change: Change) {
+        let change = match change {
+            Change::Policy(account, policy) => return self.enact_policy(cx, account, policy),
+            Change::PeerFrozen(peer, frozen) => {
+                return self.freeze_key(cx, self.settings.peers[&peer].key, frozen);
+            }
+            other => other,
+        };
         if let Change::Account(name, Some(_)) = change
             && !self.settings.accounts.contains_key(&name)
         {
@@ -258,10 +270,15 @@ impl Node {
 
     pub(super) fn freeze(&mut self, cx: &mut Context<'_>, name: Name, frozen: bool) -> Result<(), Refusal> {
         let key = self.peer(name)?.key;
+        self.count_change(cx, &Change::PeerFrozen(name, frozen));
+        self.freeze_key(cx, key, frozen);
+        Ok(())
+    }
+
+    fn freeze_key(&mut self, cx: &mut Context<'_>, key: PublicKey, frozen: bool) {
         Record::Frozen(key, frozen).append(cx, Urgency::Now);
         self.set_frozen(key, frozen);
         self.announcer.reconsider(cx.now.time);
-        Ok(())
     }
 
     pub(super) fn set_frozen(&mut self, peer: PublicKey, frozen: bool) {

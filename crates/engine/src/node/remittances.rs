@@ -33,11 +33,13 @@ impl Node {
             Remit::SetHolder(holder) => {
                 self.account_view(cx, account)?;
                 holder.iter().try_for_each(|name| check_name(name)).map_err(Refusal::Invalid)?;
+                self.count_policy_change(cx, account);
                 self.accounts.policies.amend(cx, account, |policy| policy.holder = holder);
                 Ok(Some(Reply::Done))
             }
             Remit::SetPaysOut(pays_out) => {
                 self.account(account)?;
+                self.count_policy_change(cx, account);
                 self.accounts.policies.amend(cx, account, |policy| policy.pays_out = pays_out);
                 Ok(Some(Reply::Done))
             }

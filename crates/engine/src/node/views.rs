@@ -117,6 +117,10 @@ impl Node {
             },
             hub_accounts: self.funding.view(&self.books, &self.accounts),
             down_peers: peers_whose(&|link| link.conn().is_none()),
+            peers_without_account: peers_whose(&|link| {
+                link.lanes.iter().any(|(_, id)| self.books[*id].peer_lacks_account)
+            }),
+            hubs_without_account: self.funding.hubs_without_account(),
             hung_peers: peers_whose(&|link| link.is_hung(cx.now.time)),
             down_hubs: self.funding.down_hubs(),
             hung_hubs: self.funding.hung_hubs(cx.now.time),

@@ -26,6 +26,8 @@ pub(crate) enum Place {
     Relays,
     CopyLimits,
     Band(Method),
+    Policy(Name),
+    PeerFrozen(Name),
 }
 
 impl Change {
@@ -44,6 +46,8 @@ impl Change {
             Self::Dust(_) => Place::Dust,
             Self::CopyLimits(_) => Place::CopyLimits,
             Self::Relays(_) => Place::Relays,
+            Self::Policy(name, _) => Place::Policy(name),
+            Self::PeerFrozen(name, _) => Place::PeerFrozen(name),
             Self::Band(method, _) => Place::Band(method),
             Self::Capital(method, _) => Place::Capital(method),
             Self::Webhook(name, _) => Place::Webhook(name),
@@ -91,6 +95,10 @@ impl Settings {
             Place::TrustedMakers => Change::TrustedMakers(self.trusted_makers.clone()),
             Place::Dust => Change::Dust(self.dust.clone()),
             Place::CopyLimits => Change::CopyLimits(self.copy_limits.clone()),
+            Place::Policy(name) => {
+                Change::Policy(name, self.policies.get(&name).cloned().unwrap_or_default())
+            }
+            Place::PeerFrozen(name) => Change::PeerFrozen(name, self.frozen_peers.get(&name) == Some(&true)),
             Place::Relays => Change::Relays(self.relays.clone()),
             Place::Band(method) => Change::Band(method, self.bands.get(&method).copied()),
             Place::Capital(method) => Change::Capital(method, self.capital.get(&method).copied()),
@@ -109,6 +117,13 @@ impl Settings {
             .chain(self.capital.keys().copied().map(Place::Capital))
             .chain(self.bands.keys().copied().map(Place::Band))
             .chain(self.webhooks.keys().copied().map(Place::Webhook))
+    }
+
+    /// Takes out what only a file has. These changes come after all others, and may differ in nothing.
+    pub(crate) fn take_policies(&mut self) -> impl Iterator<Item = Change> + use<> {
+        let peers =
+            std::mem::take(&mut self.frozen_peers).into_iter().map(|(name, it)| Change::PeerFrozen(name, it));
+        peers.chain(std::mem::take(&mut self.policies).into_iter().map(|(name, it)| Change::Policy(name, it)))
     }
 
     /// Those that the change would set. A peer's lanes come and go with it.

@@ -20,7 +20,7 @@ pub(crate) use self::entries::Place;
 pub(crate) use self::file::Versions;
 pub use self::file::{Difference, Proposal, Seed, name_entries};
 pub(crate) use self::twins::{twins, twins_in};
-pub use crate::business::HIDDEN;
+pub use crate::business::{AccountPolicy, HIDDEN};
 use crate::prices::MakerSettings;
 use crate::routes::Relays;
 use crate::types::band::Band;
@@ -58,6 +58,12 @@ pub struct Settings {
     /// Who may carry this node's own payments.
     #[serde(skip_serializing_if = "Relays::allows_all")]
     pub relays: Relays,
+    /// Only in a file. An account that has no entry here keeps its freeze, its fee and the rest.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub policies: BTreeMap<Name, AccountPolicy>,
+    /// Only in a file. A peer that has no entry here stays as it is.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub frozen_peers: BTreeMap<Name, bool>,
     /// A file has them beside `[node]`, and the read token does not see them.
     #[serde(skip)]
     pub webhooks: BTreeMap<Name, Webhook>,
@@ -182,6 +188,9 @@ pub enum Change {
     Webhook(Name, Option<Webhook>),
     Relays(Relays),
     CopyLimits(BTreeMap<Name, Total>),
+    /// The node keeps these two apart from its other settings, so that no edit of an account or a peer lifts a freeze.
+    Policy(Name, AccountPolicy),
+    PeerFrozen(Name, bool),
 }
 
 impl Change {
@@ -201,6 +210,8 @@ impl Change {
             Self::Dust(_) => vec!["dust"],
             Self::CopyLimits(_) => vec!["copy_limits"],
             Self::Relays(_) => vec!["relays"],
+            Self::Policy(name, _) => vec!["policies", name.as_str()],
+            Self::PeerFrozen(name, _) => vec!["frozen_peers", name.as_str()],
             Self::Band(method, _) => vec!["bands", method.as_str()],
             Self::Capital(method, _) => vec!["capital", method.as_str()],
             Self::Webhook(name, _) => vec!["webhooks", name.as_str()],
@@ -212,6 +223,7 @@ impl Change {
         match &mut self {
             Self::Account(_, Some(account)) => account.hide_secret(),
             Self::Webhook(_, Some(webhook)) => webhook.hide_secret(),
+            Self::Policy(_, policy) => policy.holder.iter_mut().for_each(|it| *it = HIDDEN.into()),
             _ => {}
         }
         // A variant holds the entry's keys, if it has any, and then its value.
@@ -243,6 +255,8 @@ impl Default for Settings {
             relays: Relays::default(),
             capital: BTreeMap::new(),
             bands: BTreeMap::new(),
+            policies: BTreeMap::new(),
+            frozen_peers: BTreeMap::new(),
             webhooks: BTreeMap::new(),
         }
     }
@@ -361,6 +375,7 @@ impl Settings {
             Change::Dust(dust) => self.dust = dust,
             Change::CopyLimits(limits) => self.copy_limits = limits,
             Change::Relays(relays) => self.relays = relays,
+            Change::Policy(..) | Change::PeerFrozen(..) => {}
             Change::Band(method, band) => set(&mut self.bands, method, band),
             Change::Capital(method, capital) => set(&mut self.capital, method, capital),
             Change::Webhook(name, webhook) => set(&mut self.webhooks, name, webhook),

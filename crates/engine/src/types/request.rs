@@ -407,7 +407,8 @@ pub enum Reply {
     Bookmarks(BTreeMap<String, String>),
     Difference(Box<Difference>),
     Oversight(tallow_oversight::Reply),
-    Export(Box<Settings>, u64),
+    /// With the accounts' policies, which the caller puts into the file at its leisure.
+    Export(Box<Settings>, u64, crate::accounts::policies::Policies),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

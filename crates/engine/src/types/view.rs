@@ -55,6 +55,12 @@ pub struct Status {
     pub down_peers: Vec<Name>,
     /// Peers that have left a ping or a request unanswered for over a second, and have not been heard since.
     pub hung_peers: Vec<Name>,
+    /// Peers whose holds cannot be funded, since they have no account at the hub.
+    #[serde(default)]
+    pub peers_without_account: Vec<Name>,
+    /// Hubs at which this node has lanes and no account, so that it can be paid nothing there.
+    #[serde(default)]
+    pub hubs_without_account: Vec<Name>,
     /// Hubs that have no connection, or have gone back.
     #[serde(default)]
     pub down_hubs: Vec<Name>,

@@ -30,11 +30,11 @@ fn unexplained(rig: &mut Rig, node: usize, method: Method) -> Signed {
     rig.run(SECOND * 20);
     let Ok(Reply::Books(sheets)) = ask(rig, node, business::Request::Books) else { panic!("no books") };
     let sheet = sheets.iter().find(|sheet| sheet.method == method).unwrap();
-    let Earnings { forwarding_fees, spread, recovered, losses, bought, sold, .. } =
+    let Earnings { forwarding_fees, surplus, spread, recovered, losses, bought, sold, .. } =
         income(rig, node, EVER, method);
     Signed::from(sheet.equity.unwrap())
         - sheet.unbacked.unwrap()
-        - (forwarding_fees + spread + recovered - losses + bought - sold)
+        - (forwarding_fees + surplus + spread + recovered - losses + bought - sold)
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn an_edit_to_the_file_undoes_no_other_field_that_a_command_has_changed() {
             Request::Apply(Box::new(Proposal { version: Some(version), ..settings.into() }))
         };
         assert!(rig.ask(0, edit(stale.clone(), 1)).unwrap_err().to_string().contains("would undo"));
-        let Ok(Reply::Export(fresh, version)) = rig.ask(0, Request::Export) else { panic!("no settings") };
+        let Ok(Reply::Export(fresh, version, _)) = rig.ask(0, Request::Export) else { panic!("no settings") };
         rig.ask(0, edit(*fresh, version)).unwrap();
 
         let Ok(Reply::Settings(live)) = rig.ask(0, Request::Settings) else { panic!("no settings") };

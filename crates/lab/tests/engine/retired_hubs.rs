@@ -60,7 +60,7 @@ fn a_retired_hub_carries_nothing_more_and_only_it_can_have_its_name_again() {
         rig.run(SECOND * 10);
         assert_eq!(gain(&mut rig, 1), 0);
 
-        let Ok(Reply::Export(file, version)) = rig.ask(0, Request::Export) else { panic!("no settings") };
+        let Ok(Reply::Export(file, version, _)) = rig.ask(0, Request::Export) else { panic!("no settings") };
         let file = tallow_engine::Proposal { version: Some(version), ..(*file).into() };
         rig.ask(0, Request::Apply(Box::new(file))).expect("its capital stays, and is no fault in a file");
 

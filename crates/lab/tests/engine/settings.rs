@@ -70,7 +70,9 @@ impl Site {
     }
 
     fn export(&mut self) -> Proposal {
-        let Ok(Reply::Export(settings, version)) = self.ask(Request::Export) else { panic!("no settings") };
+        let Ok(Reply::Export(settings, version, _)) = self.ask(Request::Export) else {
+            panic!("no settings")
+        };
         Proposal { version: Some(version), ..(*settings).into() }
     }
 

@@ -221,6 +221,12 @@ impl Api {
             .chain(super::undecided_problem(status.undecided_payments))
             .chain(status.lost_exits.clone())
             .chain(hung)
+            .chain(status.hubs_without_account.iter().map(|hub| {
+                format!("the node has no account at hub {hub}, so no peer can pay it there: a first deposit opens one")
+            }))
+            .chain(status.peers_without_account.iter().map(|peer| {
+                format!("peer {peer} has no account at the hub, so it cannot be paid: a first deposit opens one")
+            }))
             .chain(feed)
             .chain(status.maker_stops.clone())
             .chain(status.moves_due.clone())

@@ -10,6 +10,7 @@ use tallow_engine::{Account, Change, Proposal, Reply, Request, Settings};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
+use super::asker::Asker;
 use super::auth::Operator;
 use super::extract::{Json, Query, parse_json, read_body_up_to};
 use super::operator::check_no_mirror_among;
@@ -72,7 +73,10 @@ async fn export(
 ) -> Result<impl IntoResponse, ApiError> {
     // A webhook's URL may be a secret too.
     operator.check_may_change(&api)?;
-    let ((mut settings, version), id) = (api.export().await?, Some(api.id));
+    let Reply::Export(mut settings, version, policies) = api.ask(Request::Export).await? else {
+        unreachable!("an export is answered with one");
+    };
+    let (id, sight) = (Some(api.id), api.sight(Asker::present()));
     let body = off_thread(move || {
         let hidden = |(name, account): (&_, &Account)| {
             let mut account = account.clone();
@@ -80,12 +84,14 @@ async fn export(
             (*name, account)
         };
         settings.accounts = settings.accounts.iter().filter(|_| parts.has_accounts()).map(hidden).collect();
+        let listed = policies.entries().filter(|(name, _)| settings.accounts.contains_key(name));
+        settings.policies = listed.map(|(name, policy)| (name, sight.of(policy))).collect();
         settings.webhooks.values_mut().for_each(|webhook| webhook.hide_secret());
         serde_json::to_vec(&SettingsFile {
             id,
             version: Some(version),
             all_accounts: parts.has_accounts(),
-            ..settings.into()
+            ..(*settings).into()
         })
     });
     Ok(([(header::CONTENT_TYPE, "application/json")], body.await.expect("our own types have string keys")))
@@ -137,7 +143,7 @@ async fn apply(
 impl Api {
     pub(super) async fn export(&self) -> Result<(Settings, u64), ApiError> {
         match self.ask(Request::Export).await? {
-            Reply::Export(settings, version) => Ok((*settings, version)),
+            Reply::Export(settings, version, _) => Ok((*settings, version)),
             other => unreachable!("expected Reply::Export, got {other:?}"),
         }
     }

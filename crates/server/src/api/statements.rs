@@ -5,7 +5,7 @@ use std::io;
 use axum::extract::State;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{Request, business};
+use tallow_engine::{Request, business, own_account};
 use tallow_money::{Method, Name, Signed, Total};
 use tallow_wire::WallTime;
 use tokio::task::spawn_blocking;
@@ -90,6 +90,12 @@ async fn statement(
     Query(query): Query<OfAccount>,
 ) -> Result<Response, ApiError> {
     let (account, limit) = (viewer.name, page_size_for(query.limit, Some(&viewer))?);
+    if account == own_account() {
+        return Err(ApiError::invalid(format!(
+            "{account} has no statement, since the node's equity is no balance: see the books, the income, and the \
+             node's statement at its hub"
+        )));
+    }
     let ((since, until), now) = (period(query.since, query.until)?, wall_time());
     let pager = Pager::Account(viewer);
     let view = ask!(api, Request::Account(account) => Account);

@@ -1,23 +1,28 @@
-//! Refuses a body or a query that its route would not read, since a refund "of 5" must not refund everything.
+//! Refuses a body or a query that its route would not read, since a refund "of 5" must not refund everything, nor
+//! the books "until May" be today's.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::Method;
-use axum::middleware::Next;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use serde::Deserialize;
 use utoipa::openapi::path::{Operation, ParameterIn};
 use utoipa::openapi::{OpenApi, RefOr};
 
-use super::ApiError;
 use super::extract::{parse_json, read_body_up_to};
+use super::{Api, ApiError, Routes};
 
 /// Room for `null` or `{}`, however they are spaced.
 const MAX_EMPTY_BODY: usize = 256;
 
-/// By path, what each route that changes something reads.
+/// Other people's wallets ask these, and may add what they like.
+const POINTERS: [&str; 2] = ["/pay/{account}", "/.well-known/pay"];
+
+/// By path, what each route reads.
 pub struct Inputs(HashMap<String, Vec<(Method, Reads)>>);
 
 #[derive(Clone, Copy)]
@@ -32,11 +37,17 @@ struct NoFields {}
 
 impl Inputs {
     pub fn of(routes: &OpenApi) -> Arc<Self> {
-        let paths = routes.paths.paths.iter().map(|(path, item)| {
-            let changes =
-                [(Method::POST, &item.post), (Method::PUT, &item.put), (Method::DELETE, &item.delete)];
+        let own = routes.paths.paths.iter().filter(|(path, _)| !POINTERS.contains(&path.as_str()));
+        let paths = own.map(|(path, item)| {
+            let methods = [
+                (Method::GET, &item.get),
+                (Method::HEAD, &item.get),
+                (Method::POST, &item.post),
+                (Method::PUT, &item.put),
+                (Method::DELETE, &item.delete),
+            ];
             let reads =
-                changes.into_iter().filter_map(|(method, it)| Some((method, Reads::of(it.as_ref()?))));
+                methods.into_iter().filter_map(|(method, it)| Some((method, Reads::of(it.as_ref()?))));
             (path.clone(), reads.collect())
         });
         Arc::new(Self(paths.collect()))
@@ -49,6 +60,11 @@ impl Reads {
         let query = parameters.any(|it| matches!(it, RefOr::T(it) if it.parameter_in == ParameterIn::Query));
         Self { body: operation.request_body.is_some(), query }
     }
+}
+
+pub fn strict(routes: Routes) -> Router<Arc<Api>> {
+    let (router, described) = routes.split_for_parts();
+    router.route_layer(from_fn_with_state(Inputs::of(&described), refuse))
 }
 
 pub async fn refuse(

@@ -10,7 +10,7 @@ use super::period::Period;
 use super::remote::Node;
 use crate::output::{or_dash, row, table, timestamp};
 
-const HEADER: [&str; 10] = [
+const HEADER: [&str; 11] = [
     "method",
     "customer fees",
     "forwarding fees",
@@ -21,6 +21,7 @@ const HEADER: [&str; 10] = [
     "bought",
     "sold",
     "underwriting",
+    "surplus",
 ];
 
 #[derive(Args)]
@@ -51,6 +52,7 @@ pub async fn show(node: &Node, period: &Period) -> anyhow::Result<()> {
                 bought,
                 sold,
                 underwriting,
+                surplus,
             } = earnings;
             row![
                 method,
@@ -62,7 +64,8 @@ pub async fn show(node: &Node, period: &Period) -> anyhow::Result<()> {
                 net_income,
                 bought,
                 sold,
-                underwriting
+                underwriting,
+                surplus
             ]
         };
         format!(

@@ -23,6 +23,8 @@ const HEADING: &str =
 #[derive(Subcommand)]
 pub enum SettingsAction {
     /// Print the settings in force, as a file to edit and apply. Secrets are hidden
+    ///
+    /// Staff tokens, the policy for approvals and budgets have commands of their own, and are not in it.
     Export {
         /// Leave the accounts out, so that the file leaves alone all but those that you add to it
         #[arg(long)]

@@ -120,7 +120,9 @@ impl Node {
             difference.unlisted_accounts = std::mem::take(&mut own.accounts).len();
         }
         wanted.webhooks.iter_mut().for_each(|(name, it)| it.keep_hidden(own.webhooks.get(name)));
-        let (uncompared, trial) = (Box::new(wanted.compare_with(&own).fuse()), self.settings.clone());
+        let policies = wanted.take_policies().map(Some);
+        let (uncompared, trial) =
+            (Box::new(wanted.compare_with(&own).chain(policies).fuse()), self.settings.clone());
         let (conflicts, tried) = Default::default();
         let application = Application {
             ticket,
@@ -185,12 +187,21 @@ impl Node {
     }
 
     fn try_one(&self, cx: &mut Context<'_>, it: &mut Application, mut change: Change) -> Result<(), Refusal> {
-        let old = self.settings.counterpart(&change);
+        let old = self.in_force(&change);
         if let (Change::Account(_, Some(new)), Change::Account(_, known)) = (&mut change, &old) {
             new.keep_hidden(known.as_ref());
             if known.as_ref() == Some(new) {
                 return Ok(());
             }
+        }
+        if let (Change::Policy(_, new), Change::Policy(_, known)) = (&mut change, &old)
+            && new.holder.as_deref() == Some(HIDDEN)
+            && known.holder.is_some()
+        {
+            new.holder.clone_from(&known.holder);
+        }
+        if is_policy(&change) && change == old {
+            return Ok(());
         }
         it.difference.count += 1;
         if self.last_changed(cx, &change) > it.base {
@@ -255,16 +266,20 @@ impl Node {
         }
         let made = it.difference.count - it.tried.len();
         let part = Vec::from_iter(it.tried.drain(..CHANGES_AT_ONCE.min(it.tried.len())));
+        // A freeze does not wait for a file, and must not be undone by it.
+        it.conflicts.extend(
+            part.iter().filter(|one| is_policy(one) && self.last_changed(cx, one) > it.base).cloned(),
+        );
+        if !it.conflicts.is_empty() {
+            return Err(in_part(made, conflict(it)));
+        }
         for change in &part {
             // Freeing the whole trial at the end would be one long step.
             if let Change::Account(name, _) = change {
                 it.trial.accounts.remove(name);
             }
         }
-        self.make_all(cx, it.caller, part).map_err(|refusal| match made {
-            0 => refusal,
-            _ => Refusal::Invalid(format!("the first {made} changes are in force, and no more: {refusal}")),
-        })?;
+        self.make_all(cx, it.caller, part).map_err(|refusal| in_part(made, refusal))?;
         // A file with a version is another file, and its changes are news to one with none.
         if it.tried.is_empty() && it.proposal.version.is_none() {
             self.note_applied(cx, it.proposal.digest, self.versions.current);
@@ -302,6 +317,17 @@ impl Node {
         if version == self.versions.current {
             self.set_versions(cx, Versions { applied: version, ..self.versions });
         }
+    }
+}
+
+fn is_policy(change: &Change) -> bool {
+    matches!(change, Change::Policy(..) | Change::PeerFrozen(..))
+}
+
+fn in_part(made: usize, refusal: Refusal) -> Refusal {
+    match made {
+        0 => refusal,
+        _ => Refusal::Invalid(format!("the first {made} changes are in force, and no more: {refusal}")),
     }
 }
 

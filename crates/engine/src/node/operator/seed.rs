@@ -62,7 +62,8 @@ impl Node {
 
     /// All of them, or none.
     fn plant(&mut self, cx: &mut Context<'_>, settings: &Settings) -> Result<(), Refusal> {
-        let (changes, mut trial) = (settings.changes_since(&self.settings), self.settings.clone());
+        let (mut changes, mut trial) = (settings.changes_since(&self.settings), self.settings.clone());
+        changes.extend(settings.clone().take_policies());
         changes.iter().try_for_each(|change| self.try_change(cx, &mut trial, change))?;
         changes.into_iter().for_each(|change| self.enact(cx, change));
         Ok(())

@@ -21,7 +21,7 @@ pub(super) const SETTERS: Who = Who::AnyOf(Roles::of(&[Role::Accounts, Role::Tre
 
 impl Change {
     pub(in crate::node) fn role(&self) -> Role {
-        if matches!(self, Self::Account(..)) { Role::Accounts } else { Role::Treasury }
+        if matches!(self, Self::Account(..) | Self::Policy(..)) { Role::Accounts } else { Role::Treasury }
     }
 }
 
@@ -88,6 +88,15 @@ impl Node {
             }
             Change::Maker(Some(new)) => old.maker.as_ref().is_some_and(|old| is_lower_maker(new, old)),
             Change::TrustedMakers(makers) => makers.is_subset(&old.trusted_makers),
+            Change::PeerFrozen(_, frozen) => *frozen,
+            Change::Policy(account, new) => {
+                let old = self.accounts.policies.of(*account);
+                let is_no_dearer =
+                    |new| old.fee.as_deref().is_some_and(|old| super::needs::is_no_dearer(new, old));
+                new.frozen >= old.frozen
+                    && new.screened >= old.screened
+                    && new.fee.as_deref().is_none_or(is_no_dearer)
+            }
             // It only warns.
             Change::Band(..) => true,
             Change::Capital(method, new) => {
@@ -107,7 +116,7 @@ impl Node {
     }
 
     fn describe(&self, cx: &mut Context<'_>, change: &Change) -> Vec<String> {
-        let (place, old) = (change.place().join("."), self.settings.counterpart(change));
+        let (place, old) = (change.place().join("."), self.in_force(change));
         let ((mut before, old_secrets), (after, secrets)) =
             (without_secrets(old.clone()), without_secrets(change.clone()));
         let remark = match (change, &old) {

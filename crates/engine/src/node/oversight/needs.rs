@@ -516,7 +516,7 @@ fn describe(minimum: Minimum) -> String {
     }
 }
 
-fn is_no_dearer(new: &FeeSchedule, old: &FeeSchedule) -> bool {
+pub(super) fn is_no_dearer(new: &FeeSchedule, old: &FeeSchedule) -> bool {
     let fixed = new
         .fixed
         .iter()

@@ -117,6 +117,8 @@ layout!(
         sold: Signed,
         #[since(4, Signed::ZERO)]
         underwriting: Signed,
+        #[since(6, Signed::ZERO)]
+        surplus: Signed,
     }
 );
 layout!(

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use tallow_wire::Endpoint;
 
 use super::*;
+use crate::business::{AccountPolicy, FeeSchedule};
 use crate::prices::MakerSettings;
 use crate::routes::Relays;
 use crate::settings::{Account, Gateway, Interledger, Limits, Peer, Webhook};
@@ -25,7 +26,18 @@ layout!(enum Change {
     20 => Webhook(name: Name, webhook: Option<Webhook>),
     30 => Relays(relays: Relays),
     86 => CopyLimits(limits: BTreeMap<Name, Total>),
+    87 => Policy(account: Name, policy: AccountPolicy),
+    88 => PeerFrozen(peer: Name, frozen: bool),
 });
+layout!(
+    struct AccountPolicy {
+        frozen: bool,
+        screened: bool,
+        pays_out: bool,
+        holder: Option<String>,
+        fee: Option<Box<FeeSchedule>>,
+    }
+);
 
 layout!(
     struct Relays {
