@@ -67,9 +67,15 @@ export async function showBooks() {
   ]);
   const rows = income.methods.map((it) => [
     it.method,
-    ...[it.customer_fees, it.forwarding_fees, it.surplus, it.spread, it.underwriting, it.recovered, it.losses].map(
-      signed,
-    ),
+    ...[
+      it.customer_fees,
+      it.forwarding_fees,
+      it.surplus,
+      it.spread,
+      it.underwriting,
+      it.recovered,
+      it.losses,
+    ].map(signed),
     el("b", signed(it.net_income)),
   ]);
   const heads = [

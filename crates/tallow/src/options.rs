@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use clap::builder::Resettable::Reset;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
 
@@ -11,7 +12,7 @@ use crate::setup::{OWN_ACCOUNT, describes_hub};
 /// would pass without `--cancel`, and do nothing. A line is read again by this, which knows no conflicts.
 pub fn without_conflicts(command: Command) -> Command {
     let relaxed =
-        command.mut_args(|arg| arg.conflicts_with(None).required(false).required_unless_present(None));
+        command.mut_args(|arg| arg.conflicts_with(Reset).required(false).required_unless_present(Reset));
     relaxed.mut_subcommands(without_conflicts)
 }
 

@@ -120,7 +120,7 @@ impl Node {
             peers_without_account: peers_whose(&|link| {
                 link.lanes.iter().any(|(_, id)| self.books[*id].peer_lacks_account)
             }),
-            hubs_without_account: self.funding.hubs_without_account(),
+            hubs_without_account: self.funding.hubs_without_account(&self.books),
             hung_peers: peers_whose(&|link| link.is_hung(cx.now.time)),
             down_hubs: self.funding.down_hubs(),
             hung_hubs: self.funding.hung_hubs(cx.now.time),

@@ -26,7 +26,7 @@ impl Node {
     }
 
     fn is_peer_frozen(&self, name: Name) -> bool {
-        let link = self.settings.peers.get(&name).and_then(|peer| self.links.find(peer.key));
+        let link = self.settings.peers.get(&name).and_then(|peer| self.links.find(peer.key.node_id()));
         link.is_some_and(|link| self.links[link].frozen)
     }
 
