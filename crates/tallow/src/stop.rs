@@ -23,14 +23,21 @@ const POLL: Duration = Duration::from_millis(20);
 
 /// All that is read of a config, so that an edit which is not finished stops nobody.
 #[derive(Deserialize)]
-struct Placed {
+#[serde(untagged)]
+enum Placed {
+    Mirror(Folder),
+    NodeOrHub { process: Folder },
+}
+
+#[derive(Deserialize)]
+struct Folder {
     data: PathBuf,
 }
 
 pub fn stop(config: &Path) -> anyhow::Result<()> {
     let cannot = || format!("cannot read {}", config.display());
     let placed = toml::from_str(&read_text(config).with_context(cannot)?).ok();
-    let Placed { data } =
+    let (Placed::Mirror(Folder { data }) | Placed::NodeOrHub { process: Folder { data } }) =
         placed.with_context(|| format!("{} is not TOML that names a `data` folder", config.display()))?;
     let data = config.parent().unwrap_or(Path::new("")).join(data);
     if !DataFolder::is_locked(&data) {

@@ -603,7 +603,7 @@ impl HubClient {
         };
         let lane = peer.and_then(|peer| parts.books.find(peer, method));
         if let (Order::Fund { .. }, Some(lane)) = (order, lane) {
-            parts.books[lane].peer_lacks_account = outcome.err() == Some(Refusal::NoAccount);
+            parts.books[lane].peer_lacks_account = outcome.err() == Some(Refusal::NoCounterparty);
         }
         let mut has_paid = false;
         self.with_account(method, |account| match (order, order.movement(), lane) {

@@ -150,6 +150,7 @@ struct Makers {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 struct Watch {
     /// Also pings the peers and hubs that are quiet, so that a caller who polls hears within seconds of one that hangs.
     #[serde(default)]
@@ -158,6 +159,7 @@ struct Watch {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 struct Fetch {
     /// Also asks the nearest makers for their snapshots, which a later request shows.
     #[serde(default)]

@@ -7,11 +7,18 @@ use std::io;
 use std::sync::LazyLock;
 
 use tallow_net::{Crew, FileLimit, Lookups};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
-/// Posts to webhooks' servers. Those that were slow or down last time have their own, so that they hold up no other.
-pub static FOR_WEBHOOKS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(for_webhooks()));
-pub static FOR_AILING_WEBHOOKS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(for_webhooks()));
+/// How a webhook's server answered its last post. Each has its own part, so that those which hang hold up no other.
+#[derive(Clone, Copy)]
+pub enum Standing {
+    Untried,
+    Sound,
+    Ailing,
+}
+
+static FOR_WEBHOOKS: LazyLock<[Semaphore; 3]> =
+    LazyLock::new(|| std::array::from_fn(|_| Semaphore::new(for_webhooks())));
 /// Posts to ILP clients.
 pub static FOR_PACKETS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(FileLimit::of_process().share(8, 8_192)));
@@ -20,7 +27,11 @@ pub(super) static LOOKUPS: Lookups = Lookups::new(2, 4);
 static READERS: Crew = Crew::new("webhooks", 4);
 
 pub fn for_webhooks() -> usize {
-    FileLimit::of_process().share(32, 64)
+    FileLimit::of_process().share(48, 64)
+}
+
+pub async fn webhooks_turn(standing: Standing) -> SemaphorePermit<'static> {
+    FOR_WEBHOOKS[standing as usize].acquire().await.expect("it is never closed")
 }
 
 /// Queries of payment pointers and wallet addresses.

@@ -21,7 +21,7 @@ use super::backlog::{Backlog, Letter, MAX_RETRY_PAUSE, Parcel, RefusedEvent, pau
 use super::endpoint::{Blame, Endpoint, Failure};
 use super::place::Place;
 use crate::events::{Cursor, Event, Events, Follower};
-use crate::fetch::budget::{FOR_AILING_WEBHOOKS, FOR_WEBHOOKS};
+use crate::fetch::budget::{Standing, webhooks_turn};
 
 /// Keeps a request near 100 KB, which is as much as common servers take unless they are told otherwise.
 const MAX_BATCH: usize = 100;
@@ -80,8 +80,7 @@ struct State {
     passed: Option<Cursor>,
     /// In this run.
     has_delivered: bool,
-    /// Its last post was not answered, or not as a sound server would.
-    is_ailing: bool,
+    standing: Standing,
 }
 
 /// How the tries of one batch have gone.
@@ -132,7 +131,7 @@ impl Hook {
             full: None,
             passed: None,
             has_delivered: false,
-            is_ailing: false,
+            standing: Standing::Untried,
         });
         Arc::new(Self { name, account, after, state, changed: Notify::new(), saved, set_aside })
     }
@@ -237,8 +236,8 @@ impl Hook {
     }
 
     async fn turn(&self) -> SemaphorePermit<'static> {
-        let part = if self.state().is_ailing { &FOR_AILING_WEBHOOKS } else { &FOR_WEBHOOKS };
-        part.acquire().await.expect("it is never closed")
+        let standing = self.state().standing;
+        webhooks_turn(standing).await
     }
 
     /// Gives the pause before another try, unless each event is now delivered or in the backlog.
@@ -284,7 +283,10 @@ impl Hook {
         let outcome = endpoint.post(letters).await;
         self.change(|state| {
             state.has_delivered |= outcome.is_ok();
-            state.is_ailing = outcome.as_ref().is_err_and(|failure| failure.blame != Blame::Events);
+            state.standing = match &outcome {
+                Err(failure) if failure.blame != Blame::Events => Standing::Ailing,
+                _ => Standing::Sound,
+            };
         });
         outcome
     }
