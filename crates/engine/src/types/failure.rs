@@ -147,4 +147,8 @@ impl utoipa::PartialSchema for Failure {
     }
 }
 
-impl ToSchema for Failure {}
+impl ToSchema for Failure {
+    fn schemas(schemas: &mut Vec<(String, RefOr<Schema>)>) {
+        AdvisedFailure::schemas(schemas);
+    }
+}
