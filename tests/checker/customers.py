@@ -48,7 +48,7 @@ def _outcome_of(payment: Event) -> str:
 
 
 def stated(value: object) -> object:
-    """What an older release states too: no ids, no advice, and no fields that say nothing."""
+    """What an older release states too: no ids, no advice, no typed causes, and no fields that say nothing."""
     if not isinstance(value, dict):
         return value
     nothing = [
@@ -57,10 +57,12 @@ def stated(value: object) -> object:
         *((field, "0.00") for field in ("in_doubt", "written_off", "fee", "withheld")),
         *([("outcome", _outcome_of(value))] if "outcome" in value and "order" in value else []),
     ]
+    is_failure = "code" in value and "message" in value
+    newer = ("id", "advice", *(("cause", "given_by", "refused_by", "next_step") if is_failure else ()))
     return {
         field: stated(part)
         for field, part in value.items()
-        if part is not None and field not in ("id", "advice") and (field, part) not in nothing
+        if part is not None and field not in newer and (field, part) not in nothing
     }
 
 

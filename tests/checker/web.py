@@ -71,8 +71,8 @@ def request_head(api: tuple[str, int], request: str, token: str, length: int) ->
 
 
 async def get(node: Node, path: str) -> Any:
-    """Reads `path`, and waits for a node that is down."""
-    while (reply := await call(node, f"GET {path}", holder="reader")).status != 200:
+    """Reads `path`, and waits for a node that is down. The read token would be shown no personal details."""
+    while (reply := await call(node, f"GET {path}", holder="admin")).status != 200:
         await asyncio.sleep(RETRY_S)
     return reply.json()
 
