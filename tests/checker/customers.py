@@ -57,6 +57,8 @@ def stated(value: object) -> object:
         *((field, "0.00") for field in ("in_doubt", "written_off", "fee", "withheld")),
         *([("outcome", _outcome_of(value))] if "outcome" in value and "order" in value else []),
     ]
+    if log := value.get("attempt_log"):
+        value = value | {"attempt_log": [{k: v for k, v in it.items() if k != "cause"} for it in log]}
     is_failure = "code" in value and "message" in value
     newer = ("id", "advice", *(("cause", "given_by", "refused_by", "next_step") if is_failure else ()))
     return {
