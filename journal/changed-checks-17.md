@@ -6,8 +6,8 @@ A second reader who had written none of these read them, and ran none.
 |---|---|---|
 | The world charges a listed repeat again after trouble with its store, or once it has left the list (df215fec) | Weaker. One slow point now excuses a node that takes the charge, never tries it, and lists it again at its timeout | Demand an attempt, unless a jump or the store's trouble covers the whole timeout |
 | The world decides again after a jump (df215fec) | Weaker. It repeats after any refusal | Repeat only after "could not be made again" |
-| At least a dozen scripts of hostile peers still attack with a Prepare marked `resent` (26529b94), such as `question-outlives-its-relay`, `question-doubles-a-crashs-ceiling`, `padded-questions-fill-memory`, `plain-replay-wipes-doubt` and `new-swap-as-repeat-passes-makers-limits` | Weaker. That gets F01 at once, so they no longer reach the limits that they name. The same fault by way of `Open` would pass them | Ask with `Open`, as `restarts-add-up-kept-fulfills` now does, or send the bundle unmarked. Keep one that demands the F01 |
-| `returned-rows-cancel-is-repeated-after-upgrade` runs 0.5 (26529b94) | Weaker. Both cancels now exit with 0, so none is repeated. What 7ee4699c stored can still meet this release | Make the data with 7ee4699c, and upgrade all together |
+| At least a dozen scripts of hostile peers still attack with a Prepare marked `resent` (26529b94), such as `question-outlives-its-relay`, `question-doubles-a-crashs-ceiling`, `padded-questions-fill-memory`, `plain-replay-wipes-doubt` and `new-swap-as-repeat-passes-makers-limits` | Weaker. That gets F01 at once, so they no longer reach the limits that they name. The same fault by way of `Open` would pass them | Done: they ask with `Open`, which is how 0.5 read such a bundle. The lab's `blame.rs` still sends marked ones |
+| `returned-rows-cancel-is-repeated-after-upgrade` runs 0.5 (26529b94) | Weaker. Both cancels now exit with 0, so none is repeated. What 7ee4699c stored can still meet this release | Done: 7ee4699c makes the data, and all are upgraded together |
 | The other scripts that moved to 0.5 or went, and their set-ups (26529b94, 1e40bc63, 7a8b8ec1) | As strict, for the pairs that can still talk | |
 | A node that can move has a witness for each life (c665e3fd, 63a03549) | Stricter for fees, and for a node that moved, whose witness was dismissed. Weaker for one that only restarts in such a run: a life may begin with any planned fee, and the loss to prices is the largest of its lives | Add the losses that fall in one window, and begin a life with the last fee that was confirmed |
 | The witness lets a notice be taken back when its Fulfill came before the answer (11294615) | Looser, and rightly. It still takes a notice, a crash before the Forget, and the next hop's Reject | |

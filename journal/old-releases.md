@@ -28,7 +28,7 @@ A hub also still refuses an old command that would hide a withdrawal's warning.
 |---|---|
 | Close the link | The least code. But about twenty scripts of hostile peers send such bundles and wait for the answer, so each would have needed a new form |
 | Treat it as an `Open` of one id | That is the old code |
-| **Refuse it** | Three lines, and those scripts stand as they were |
+| **Refuse it** | Three lines. A second reader found that those scripts then stopped at the refusal, short of the limits that they test, so their harness now asks with an `Open` |
 
 ## Checks that changed
 
