@@ -72,6 +72,7 @@ It deletes the node's window, `Distance`, `Queueing`, `Lag`, the corridor's wind
 | at 450 | 212, 21.5, and 2,896 USD | All, 0.3 | |
 | at 600 | 77, 36.7, and 1,532 USD | 455, 0.7 | |
 | at 1,600 | 68, 42.5, and 300 USD | 431, 1.2. Seeds 2 and 3: 442, 1.0; 450, 1.3 | 324, 1.6 |
+| at 1,600 with `--wan`, on a later base | | 431, 0.9 | |
 | `crowd` at 3,000 | All, 0.5 | All, 0.5 | |
 | at 3,600 | 96.2%, 0.6 | 100.0%, 0.8 | |
 | at 6,000 | 3,800, 0.8 | 3,765, **1.6** | |
@@ -101,7 +102,7 @@ It also recovers late, and gains nothing on top of windows (`K_GRANT=2`: 299 aga
 |---|---|---|
 | 3,781, 2.0 | **2,195**, 1.3 | 3,980, 2.4 |
 
-At 12,000, in two pairs, today's carried 1,226 and 1,691, and the default 936 and 717. **So the kernel wants a longer aim than the simulator,** whose `crowd` collapses at 150 ms.
+At 12,000, in two pairs, today's carried 1,226 and 1,691, and the default 936 and 717. **So the kernel wants a longer aim than the simulator,** whose `crowd` carries 2,041 at 60 ms, with a p99 of 8.3 s.
 The simulator serves short pieces of work in order, where a kernel makes a round wait out others' time slices. The first prototype found the same at 40 ms.
 
 ## What failed on the way
@@ -127,4 +128,4 @@ The simulator charges 160 µs for an order that waits and is then refused, and 6
 4. Rule 4's memory lets a liar hold up payments between the same methods that would not pass through it, until the next search. Bound that, or have searches avoid queued hops.
 5. Slow disks and rolling restarts are no better. The refusal for lag should count only lag beyond the mirrors' syncs, and a starting node should answer its flights first.
 6. Quotes, checks, statuses, stripes and ILP clients' packets take no places. A busy retry is free, even when no window holds it back, as after a link's own T02. The inbox's age is no part of the pressure.
-7. Before it lands: delete `trial.rs`, the granted rate and the link's first Pings, and add warnings and false reports to the random world. The patch has passed no sweep of seeds, and none of the suites.
+7. Before it lands: delete `trial.rs`, the granted rate and the link's first Pings, and add warnings and false reports to the random world. The patch passes the linter and the first 300 random worlds. No suite has been run on it, and tests that pin the old mechanisms will need replacing.
