@@ -57,7 +57,7 @@ async fn pay_out(mesh: &Mesh, node: usize, keep: Total) -> anyhow::Result<bool> 
 }
 
 /// Tries `step` on each node until it succeeds or patience runs out. Gives the results, and the last errors.
-async fn on_each<T>(
+pub async fn on_each<T>(
     mut nodes: Vec<usize>,
     step: impl AsyncFn(usize) -> anyhow::Result<T>,
 ) -> (BTreeMap<usize, T>, BTreeMap<usize, anyhow::Error>) {

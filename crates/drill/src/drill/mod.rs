@@ -125,11 +125,8 @@ impl Drill {
                 self.launch().await?;
                 mesh.ready().await?;
                 prelude(&mesh, &mut self.record).await?;
-                for node in mesh.nodes().filter(|_| mesh.plan.scenario.traffic.remittances) {
-                    tokio::try_join!(
-                        remittances::set_budget(&mesh, node),
-                        remittances::set_paying_out(&mesh, node, true)
-                    )?;
+                if mesh.plan.scenario.traffic.remittances {
+                    remittances::open_firms(&mesh).await?;
                 }
                 self.set_start(mesh.agree_on_start().await?)?;
                 self.record.start_up = Some(self.began.elapsed());

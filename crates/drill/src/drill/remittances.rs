@@ -14,11 +14,19 @@ use tallow_server::api::{
     PayingOut, PayoutStep, ReviewPage, Taking,
 };
 
+use super::closing::on_each;
 use super::pipe::Pipe;
 use crate::mesh::Mesh;
 
 fn path(rest: &str) -> String {
     format!("/v1/accounts/{}/{rest}", customer())
+}
+
+/// A node that has just started on a full machine may be slow to answer, or have yet to hear from its hub.
+pub async fn open_firms(mesh: &Mesh) -> anyhow::Result<()> {
+    let open = async |node| tokio::try_join!(set_budget(mesh, node), set_paying_out(mesh, node, true));
+    let (_, errors) = on_each(mesh.nodes().collect(), open).await;
+    errors.into_values().next().map_or(Ok(()), Err)
 }
 
 pub async fn set_budget(mesh: &Mesh, node: usize) -> anyhow::Result<()> {
