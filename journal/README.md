@@ -121,6 +121,8 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Cold rounds](cold-rounds.md) | What a light node's round costs, and serving a batch within it |
 | [The busiest sender](busiest-sender.md) | Where one sender's time goes, and the targets that it misses |
 | [Timings of single parts](part-timings.md) | Routes, prices, metrics, the simulator and plans, each measured alone when it was built |
+| [Where the time goes](where-the-time-goes.md) | The bad hour of whole remittances on 256 cores, by phase and by cause |
+| [Whole remittances in the lab](whole-remittances.md) | Firms under faults, and witnesses of nodes that move |
 | [The baseline](baseline.md) | The commit and the scenario that later commits are compared with |
 | [The first release's figures](first-release.md) | Every figure and miss of commit 6e2f396 |
 | [Admitted faults](admitted-faults.md) | What became of each fault that this journal admitted at 7ee4699c |

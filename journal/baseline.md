@@ -1,8 +1,32 @@
 # The baseline
 
-The baseline is commit **82623cd**. It is the first that does the whole main job, and has the README.
+The baseline is commit **c665e3fd with [`baseline-lab.patch`](baseline-lab.patch)**, on `scenarios/bad-hour-whole.toml`. It is the first commit that runs whole remittances under every fault.
+The patch has the lab's later fixes, and changes no node: dd22f0b2, c5a83821, 63a03549, 085fe7b1, and patience with budgets at the start. [Its table](where-the-time-goes.md) has every run.
 
-Later commits are compared with it on one scenario: `tallow drill` with 300 nodes, 8 hubs, 30 methods and 12 countries,
+```sh
+git worktree add ../baseline c665e3fd
+git -C ../baseline apply "$PWD/journal/baseline-lab.patch"
+cargo build --release --locked -p tallow --manifest-path ../baseline/Cargo.toml
+```
+
+Run this on each of 32 machines of 8 cores. `HOSTS` lists all of them with commas, in one order, and `INDEX` is the machine's place in it, from 0.
+
+```sh
+tallow drill scenarios/bad-hour-whole.toml --seconds 345 --timing \
+  --hosts "$HOSTS" --index "$INDEX" --dir /var/tmp/run --record "$INDEX.record"
+tallow merge *.record --report report.json --html report.html   # anywhere, with the same build
+```
+
+It takes 8 minutes and up to 7 GB of each machine's own disk. With `--seconds 30 --set 'event=[]'` it takes 2 minutes. Such a record is half a megabyte.
+Start the next run only once every machine has ended the last. Runs have the same keys, so a new node that meets an old hub stops.
+
+Sets of machines differ by two times, and so can two runs on one. Run the baseline and the candidate in turn on one set, three times each, and give the stolen time beside each figure.
+
+## The first baseline
+
+That was commit **82623cd**. It is the first that does the whole main job, and has the README.
+
+Later commits were compared with it on one scenario: `tallow drill` with 300 nodes, 8 hubs, 30 methods and 12 countries,
 offered 200,000 packets a second for 30 s. These runs alternated, baseline first, on a 32-CPU AMD EPYC virtual machine
 that ran nothing else. Every audit was clean.
 

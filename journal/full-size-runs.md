@@ -14,7 +14,7 @@ One machine of 32 cores cannot hold 10,000 busy nodes: 3,500 collapsed on 14 cor
 8. Once the start's first seconds are over, what is bad at full size, through a shift and the loss of a machine with 300 primaries? The smaller forms lose at most 24 at once.
 9. Does a hub of 10,000 members now take over without a storm of calls, and do the quicker swaps of mirrors help or harm? No smaller network has such a hub.
 10. Does `bad-hour-whole.toml` end with a clean audit through its first lost machine, what is bad in it, and where does its time go? It needs 6,000 processes and 19,000 whole remittances a second, and one machine of 32 cores carries a fifth of that.
-    Short runs of it without events, and of `ten-thousand.toml`, on the same machines tell the faults' share from the distance's and the size's.
+    Short runs of it without events, and of `ten-thousand.toml`, on the same machines tell the faults' share from the distance's and the size's. [They have a page of their own](where-the-time-goes.md).
 
 ## Runs
 
