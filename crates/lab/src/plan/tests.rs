@@ -91,6 +91,23 @@ fn odd_networks_are_planned_with_routes_and_valid_settings() {
 }
 
 #[test]
+fn a_maker_follows_only_makers_that_give_prices() {
+    let (mut followers, mut idle_makers) = (0, 0);
+    for seed in 0..300 {
+        let network = "nodes = 8\nhubs = 1\nmethods = 2\ncountries = 1\npeers = [2, 3]\nmaker_share = 0.5";
+        let text = format!("seed = {seed}\n[network]\n{network}\n[traffic]\nseconds = 1\npackets_per_s = 1");
+        let plan = Plan::outline(text.parse().unwrap());
+        idle_makers += plan.makers().filter(|maker| plan.traded(*maker).is_empty()).count();
+        for node in &plan.nodes {
+            let Pricing::Follower(leaders) = &node.pricing else { continue };
+            followers += 1;
+            assert!(leaders.iter().all(|leader| !plan.traded(*leader).is_empty()), "seed {seed}");
+        }
+    }
+    assert!(followers > 0 && idle_makers > 0, "{followers} followers, {idle_makers} idle makers");
+}
+
+#[test]
 fn a_grown_network_reaches_both_bounds_and_is_blind_to_countries() {
     let plan = plan(&format!("{MEDIUM}\ntopology = 'grown'"), "", 1);
     let degrees = Vec::from_iter(plan.nodes.iter().map(|node| node.peers.len()));

@@ -74,6 +74,16 @@ fn a_snapshot_that_a_crash_caught_waiting_for_its_commit_may_be_taken_again() {
     assert_eq!(Draw::new(3107).run().report.audit.violations, [""; 0]);
 }
 
+/// In a few of every hundred such networks, the liar is a sender's only peer and no maker.
+#[test]
+fn a_stated_minimum_gets_past_a_liar_that_claims_to_be_free_and_to_convert() {
+    for seed in 1..=120 {
+        let scenario = format!("seed = {seed}\n{}", include_str!("false-maker.toml"));
+        let outcome = run(&Plan::new(scenario.parse().unwrap(), 1), Options::default()).unwrap();
+        assert_eq!(outcome.report.audit.violations, [""; 0], "seed {seed}");
+    }
+}
+
 #[test]
 fn a_replay_after_a_start_is_counted_once_on_every_honest_lane() {
     for seed in [356, 1337, 2006, 6193, 9958, 12_375] {

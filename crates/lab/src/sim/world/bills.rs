@@ -11,6 +11,7 @@ use tallow_engine::{
 use tallow_money::{SCALE, Total};
 
 use super::desk::{Who, reply};
+use super::points::Clearance;
 use super::stage::{SECOND, Stage};
 use crate::plan::Process;
 use crate::scenario::Act;
@@ -129,10 +130,13 @@ async fn pay(
 
 /// It failed for want of its store with nothing sent, and that store did fail.
 fn waited_for_its_store(stage: &Stage, node: usize, payment: &Payment, since: Duration) -> bool {
-    // While its store is down, a payment looks once a second.
-    let last_look = payment.at + SECOND * (payment.order.timeout_s - 1);
-    (payment.state, payment.attempts, payment.sent) == (PaymentState::Failed, 0, Total::ZERO)
+    let had_no_chance = match stage.clearance(node, payment.at, payment.order.timeout_s) {
+        Clearance::None => payment.attempts == 0,
+        Clearance::CutShort => true,
+        Clearance::Given => false,
+    };
+    (payment.state, payment.sent) == (PaymentState::Failed, Total::ZERO)
         && payment.failure.as_ref().is_some_and(|it| it.awaits_store())
         && stage.had_store_trouble(node, since)
-        && stage.first_stored(node, payment.at).is_none_or(|stored| stored >= last_look)
+        && had_no_chance
 }

@@ -26,6 +26,7 @@ mod lost_remittances;
 mod lost_spending;
 mod lost_window;
 mod old_history;
+mod points;
 mod remittances;
 mod rollbacks;
 mod settings;

@@ -15,6 +15,7 @@ use tallow_engine::{Output, Refusal, Reply, Request};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{NodeId, PublicKey, WallTime};
 
+use super::points::Clearance;
 use super::troupe::{Act, Shared};
 use crate::plan::{Condition, Episode, HEALING, Instance, Plan, Process};
 use crate::scenario::{Disk, Fault};
@@ -365,13 +366,12 @@ impl Stage {
 
     pub fn note_point(&self, process: Process, begun: WallTime) {
         let stored = self.mesh().wall(process);
-        self.shared.state.borrow_mut().points.push((process, begun, stored));
+        self.shared.state.borrow_mut().points.note(process, begun, stored);
     }
 
-    /// When the node's store first had what happened `at` that time.
-    pub fn first_stored(&self, node: usize, at: WallTime) -> Option<WallTime> {
-        let state = self.shared.state.borrow();
-        state.points.iter().find(|(of, begun, _)| *of == Process::Node(node) && *begun >= at).map(|it| it.2)
+    /// What the node's store did in time for a payment that was ordered `at` that time.
+    pub fn clearance(&self, node: usize, at: WallTime, timeout_s: u32) -> Clearance {
+        self.shared.state.borrow().points.clearance(Process::Node(node), at, timeout_s)
     }
 
     pub fn had_store_trouble(&self, node: usize, since: Duration) -> bool {

@@ -10,9 +10,10 @@ use futures_executor::LocalPool;
 use futures_util::task::LocalSpawnExt;
 use tallow_engine::{Output, Request, Ticket};
 use tallow_money::{Method, Name, Total};
-use tallow_wire::{PublicKey, Time, WallTime};
+use tallow_wire::{PublicKey, Time};
 
-use super::stage::{Answer, SECOND, Stage};
+use super::points::Points;
+use super::stage::{Answer, Stage};
 use super::{Counts, Script, World};
 use crate::plan::{Condition, Episode, Instance, Plan, Process};
 use crate::scenario::Disk;
@@ -75,9 +76,7 @@ pub(super) struct State {
     pub touched: BTreeMap<Process, Duration>,
     /// Until when a process's store last failed or was slow. `Duration::MAX` while no point has been stored since.
     pub store_troubled_until: BTreeMap<Process, Duration>,
-    /// Each stored point, with when it was begun and when it was stored, by its process's clock.
-    /// One that came within a second of its process's death is left out.
-    pub points: Vec<(Process, WallTime, WallTime)>,
+    pub points: Points,
     pub has_stalled: bool,
     /// By how much all clocks have jumped.
     pub jumped: Duration,
@@ -210,13 +209,7 @@ impl Troupe {
             Notice::Halted { ref cause, disk_failed: false } => {
                 _ = state.halts.insert(process, cause.clone())
             }
-            // A payment looks once a second while its store is down, and after a start it needs a new point.
-            Notice::Killed => {
-                let died = mesh.wall(process);
-                state.points.retain(|(of, _, stored)| {
-                    *of != process || died.since(*stored) >= SECOND || died < *stored
-                });
-            }
+            Notice::Killed => state.points.note_death(process, mesh.wall(process)),
             Notice::Halted { .. } => {}
         }
         Some(notice)
