@@ -79,6 +79,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Eased checks](eased-checks.md) | What each check that was eased before the fourth release demands now, and whether it holds |
 | [Narrowed excuses](narrowed-excuses.md) | What the random world still excuses after its failing seeds were traced |
 | [Worlds in which something waited](seeds-that-wait.md) | Nine failing seeds, traced to the world's checks |
+| [Naming what was seen](naming-what-was-seen.md) | How a change in the console undoes no colleague's |
 | [Five worlds in which the node was right](five-failing-worlds.md) | Five failing seeds, traced to the plan and to three checks |
 | [Strict checks](strict-checks.md) | Restoring the checks that were eased, and the allowances that stay |
 | [Formats](formats.md) | Changing what is stored and sent, while old folders still open |

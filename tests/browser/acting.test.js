@@ -209,7 +209,7 @@ test("after a confirm the dialog says that it has sent, and offers no Cancel", a
   await page.locator("dialog").waitFor({ state: "hidden" });
   await shown(page, "#account-list tr", /aminafrozen/);
 
-  await page.route("**/freeze", (route) => route.fetch().then(() => route.abort()));
+  await page.route("**/freeze?was=*", (route) => route.fetch().then(() => route.abort()));
   await press(page, "Unfreeze amina");
   await confirm(page, "Unfreeze");
   await shown(page, "dialog", /It may have been done.*CloseUnfreeze$/);

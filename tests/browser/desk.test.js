@@ -4,9 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { KES } from "../interop/support/mesh.js";
 import {
+  answer,
   assertFits,
   assertStaysText,
-  confirm,
   HOSTILE,
   open,
   PHONE,
@@ -24,12 +24,6 @@ async function pageOf(t, node, name) {
   const page = await open(t, browser, `${node.url}/console/#token=${node.token}`);
   await page.getByRole("link", { name }).click();
   return page;
-}
-
-/** @param {import("playwright-core").Page} page @param {Record<string, string>} values @param {string} verb */
-async function answer(page, values, verb) {
-  for (const [name, value] of Object.entries(values)) await page.locator(`dialog [name=${name}]`).fill(value);
-  await confirm(page, verb);
 }
 
 test("a dealer sees a trade and its profit, and records a hedge", async (t) => {

@@ -82,6 +82,29 @@ test("a clerk names a member, settles its withdrawals, closes the day and gets i
   );
 });
 
+test("a member that a colleague has renamed is not renamed unseen", async (t) => {
+  const pages = [await pageOf(t, token), await pageOf(t, token)];
+  for (const [page, name] of [
+    [pages[0], "west-inc"],
+    [pages[1], "west-ltd2"],
+  ]) {
+    await goTo(page, "Members");
+    await page
+      .locator("#member-list tr", { hasText: "west-ltd" })
+      .getByRole("button", { name: "Name" })
+      .click();
+    await fill(page, { name });
+  }
+  for (const page of pages) {
+    await confirm(page, "Save");
+    await shown(page, "#member-list", "west-inc");
+  }
+  await shown(pages[1], "dialog", "it was west-ltd, and is now west-inc");
+  await fill(pages[1], { name: "west-ltd" });
+  await confirm(pages[1], "Save anyway");
+  await shown(pages[0], "#member-list", "west-ltd");
+});
+
 test("under a policy a large withdrawal fails only once a second person agrees", async (t) => {
   hub.ledger("token", "add", "ann", "--role", "approver", "--hash", ann.hash);
   hub.ledger("policy", "set");
@@ -133,6 +156,11 @@ test("a withdrawal that may have been paid has its warning, also where it is con
 
 for (const [what, dayOf, words] of [
   ["is closed already", ([last]) => last.day, /Nothing was changed.*already closed at .*\d\d:\d\d/],
+  [
+    "has not begun",
+    () => new Date(Date.now() + 86_400_000).toLocaleDateString("sv"),
+    /Nothing was changed.*has not begun here/,
+  ],
   ["is written in another way", () => "9.1.2027", /year-month-day/],
 ])
   test(`a day that ${what} is refused in plain words`, async (t) => {

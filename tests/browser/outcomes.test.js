@@ -5,7 +5,19 @@ import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { KES, USD } from "../interop/support/mesh.js";
 import { eventually } from "../interop/support/processes.js";
-import { confirm, fill, goTo, open, pay, press, setUpCorridor, shown, TALLOW } from "./support.js";
+import {
+  answer,
+  closed,
+  confirm,
+  fill,
+  goTo,
+  open,
+  pay,
+  press,
+  setUpCorridor,
+  shown,
+  TALLOW,
+} from "./support.js";
 
 const { browser, west, maker, east, amina, bruno } = await setUpCorridor();
 const BUDGET = `/v1/budgets/${USD}`;
@@ -25,14 +37,8 @@ const ownPage = (t, node, { name, token }) =>
 const send = (key, to, more) =>
   amina.call("POST", "/payments", { key, memo: key, to: to.address, amount: "3", ...more });
 const remit = (key) => send(key, bruno, { mode: "atomic", payee: { name: "Juma" } });
-const closed = (page) => page.locator("dialog").waitFor({ state: "hidden" });
 const loseAnswer = (page, pattern) =>
   page.route(pattern, (route) => route.fetch().then(() => route.abort()), { times: 1 });
-
-async function answer(page, values, verb) {
-  for (const [name, value] of Object.entries(values)) await page.locator(`dialog [name=${name}]`).fill(value);
-  await confirm(page, verb);
-}
 
 async function quoteFirmly(page, order) {
   await fill(page, { to: bruno.address, ...order });
@@ -49,14 +55,17 @@ async function decide(t, hasText, verb) {
   return page;
 }
 
-test("a clerk is asked again before it returns what another has taken", async (t) => {
+test("a clerk cannot return what another has taken under its dialog", async (t) => {
   const [{ id }, page] = [await remit("raced"), await ownPage(t, east, bruno)];
   await press(page, "Return");
   await bruno.call("POST", `/remittances/${id}/take`, { key: "another" });
   await answer(page, { reason: "not collected" }, "Return");
-  await shown(page, "dialog", /taken since you opened this.*Its payee may have the money/);
+  await shown(page, "dialog", /taken by someone else since you opened this.*Its payee may have the money/);
   assert.equal((await bruno.call("GET", `/reviews/${id}`)).payout.state, "taken");
   await answer(page, { reason: "nothing was handed over" }, "Return");
+  await shown(page, "dialog", "Nothing was changed");
+  assert.equal((await bruno.call("GET", `/reviews/${id}`)).payout.state, "taken");
+  await bruno.call("POST", `/remittances/${id}/returned`, { reason: "closed", taken_under: "another" });
   await eventually(async () => assert.equal((await amina.call("GET", "/payments/raced")).outcome, "back"));
 });
 
@@ -137,7 +146,7 @@ test("the dialogs for a band and a budget change only what was edited", async (t
 test("a renewal whose answer was lost is not offered again", async (t) => {
   const page = await pageOf(t, west, "Books");
   await press(page, `Renew the budget in ${USD}`);
-  await loseAnswer(page, /renew$/);
+  await loseAnswer(page, /renew\?was=/);
   await confirm(page, "Renew");
   await shown(page, "dialog", "Look before you ask again");
   assert.deepEqual(await page.locator("dialog button").allInnerTexts(), ["Close"]);

@@ -78,7 +78,11 @@ test("an order that was sent too late for its quote is said to have paid nothing
   await press(page, "Pay 14.00");
   await shown(page, "#outbox", "The outcome is unknown");
   // A quote lasts five minutes, so this stands in for the node.
-  const error = { code: "invalid", message: "the quote has expired: ask for a new one" };
+  const error = {
+    code: "invalid",
+    cause: "quote_expired",
+    message: "the quote has expired: ask for a new one",
+  };
   await page.route("**/payments", (route) => route.fulfill({ status: 400, json: { error } }));
   await press(page, "Send again");
   await shown(page, "#outbox", "nothing has been paid: the quote has expired");

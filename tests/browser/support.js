@@ -82,6 +82,23 @@ export async function fill(page, values) {
 /** @param {import("playwright-core").Page} page @param {string} verb */
 export const confirm = (page, verb) => page.locator("dialog").getByRole("button", { name: verb }).click();
 
+/** @param {import("playwright-core").Page} page */
+export const closed = (page) => page.locator("dialog").waitFor({ state: "hidden" });
+
+/** @param {import("playwright-core").Page} page @param {Record<string, string>} values For the dialog's fields. @param {string} verb */
+export async function answer(page, values, verb) {
+  for (const [name, value] of Object.entries(values)) await page.locator(`dialog [name=${name}]`).fill(value);
+  await confirm(page, verb);
+}
+
+/** Signs out, and in again as a member of staff. @param {import("playwright-core").Page} page @param {string} token */
+export async function changeOver(page, token) {
+  await press(page, "Sign out");
+  await page.getByLabel("Token").fill(token);
+  await press(page, "Sign in");
+  await shown(page, "#identity", "as ");
+}
+
 /** @param {import("playwright-core").Page} page @param {Record<string, string>} order By the fields' names. */
 export async function pay(page, order) {
   await fill(page, order);

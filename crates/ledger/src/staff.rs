@@ -68,6 +68,12 @@ impl Hub {
         self.note_if_lasting(&request);
         match request {
             Request::Oversight(request) => self.oversee(cx, staff, request).unwrap_or_else(Reply::Declined),
+            Request::Office(office::Request::Rename { key, name, was }) => {
+                if ![was, Some(name)].contains(&self.name_of(key)) {
+                    return Reply::Declined(oversight::Refusal::Changed);
+                }
+                self.serve_staff(cx, conn, staff, Request::Office(office::Request::SetName(key, Some(name))))
+            }
             // Each order stands, waits or is refused alone.
             Request::Batch { sequence, orders } => {
                 if staff.name().is_none() {
@@ -179,6 +185,8 @@ impl Hub {
             | Request::Withdrawal { .. }
             | Request::Days { .. } => Need::NOTHING,
             Request::NoteReference(_) => Need::one(Who::AnyOf(Roles::of(&[Accounts, Payments]))),
+            // It is taken apart before it gets here.
+            Request::Rename { .. } => Need::one(Who::Nobody),
             Request::Confirm { .. } => Need::one(Payments),
             Request::Close(_) => Need::one(Treasury),
             // The old name could then go to another, and take the deposits that are meant for this one.

@@ -39,4 +39,6 @@ pub enum Refusal {
     Waits(Name),
     #[error("it was rejected, as approval {0}, and that is final: to ask again, use a new key")]
     Rejected(Name),
+    #[error("it has changed since it was read")]
+    Changed,
 }

@@ -46,6 +46,10 @@ pub trait Keeper {
     fn key_of(_request: &[u8]) -> Option<(String, EntryKey)> {
         None
     }
+    /// From when a stored request could no longer be carried out.
+    fn deadline_of(_request: &[u8]) -> Option<WallTime> {
+        None
+    }
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -344,7 +348,9 @@ impl<K: Keeper> Oversight<K> {
         deed: Deed,
     ) -> Result<Name, Refusal> {
         let (number, id) = self.next_id(cx, &(caller, &meaning, &deed));
-        let waiting = Waiting { id, number, caller, at: cx.now.wall, meaning, deed, cleared_by: None };
+        let waiting =
+            Waiting { id, number, caller, at: cx.now.wall, meaning, deed, cleared_by: None, deadline: None };
+        let waiting = waiting.with_deadline(K::deadline_of);
         let (size, (count, bytes)) = (waiting.size(), self.waiting.usage(caller));
         if size > MAX_BYTES {
             return Err(Refusal::Invalid(format!(
@@ -486,7 +492,7 @@ impl<K: Keeper> Oversight<K> {
             Record::Token(name, token) => self.staff.set(name, token),
             Record::Policy(policy) => self.policy = policy,
             Record::Spent(purse, asset, spent) => _ = self.spent.insert((purse, asset), spent),
-            Record::Waits(waiting) => self.waiting.insert(*waiting),
+            Record::Waits(waiting) => self.waiting.insert(waiting.with_deadline(K::deadline_of)),
             Record::Cleared(id, cleared_by) => self.waiting.clear(id, cleared_by),
             Record::ApprovedIn(id, file) => self.waiting.note_approved_in(id, file),
             Record::Inherited(id, is_inherited) => self.waiting.set_inherited(id, is_inherited),

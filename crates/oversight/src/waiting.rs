@@ -29,6 +29,9 @@ pub(crate) struct Waiting {
     pub deed: Deed,
     /// This approver has approved its file, and it only waits for its turn.
     pub cleared_by: Option<Name>,
+    /// If it could not be carried out for all of its [`LIFETIME`]. It follows from the deed.
+    #[serde(skip)]
+    pub deadline: Option<WallTime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +66,7 @@ pub(crate) struct Table {
     inherited: BTreeSet<Name>,
     /// Release 7ee4699c let several hedges or write-offs wait under one key.
     by_identity: BTreeMap<[u8; 32], BTreeSet<Name>>,
+    by_deadline: BTreeSet<(WallTime, Name)>,
     /// How many each token has, and their bytes.
     usage: BTreeMap<Option<Name>, (usize, usize)>,
     /// The rows of each token's files that have yet to be approved, by number.
@@ -93,6 +97,16 @@ impl Waiting {
         Some(Kept { id, caller, at, meaning, request })
     }
 
+    /// One that was taken on after its deadline repeats a request that a restore has lost, and must be approved again.
+    pub fn with_deadline(self, deadline_of: fn(&[u8]) -> Option<WallTime>) -> Self {
+        let deadline = self.kept().and_then(|it| deadline_of(it.request));
+        Self { deadline: deadline.filter(|it| self.at < *it && *it < self.at + LIFETIME), ..self }
+    }
+
+    fn expires_at(&self) -> WallTime {
+        self.deadline.unwrap_or(self.at + LIFETIME)
+    }
+
     pub fn is_of_former_admin(&self, admin: Option<TokenHash>) -> bool {
         matches!(self.caller, Caller::Admin(hash) if Some(hash) != admin)
     }
@@ -108,7 +122,7 @@ impl Waiting {
             state: ApprovalState::Waiting,
             by: self.caller.name(),
             at: self.at,
-            expires_at: self.at + LIFETIME,
+            expires_at: self.expires_at(),
             summary: legible(&self.meaning.summary),
             details: self.meaning.details.iter().map(|line| legible(line)).collect(),
             decided_by: self.cleared_by,
@@ -213,10 +227,14 @@ impl Table {
         self.usage.get(&caller.name()).copied().unwrap_or_default()
     }
 
-    /// Ids sort by their second. What is approved does not expire.
+    /// Ids sort by their second. What is approved does not expire, and a lost approval may have met its deadline.
     pub fn expired(&self, now: WallTime) -> impl Iterator<Item = Name> {
-        let old = self.iter().take_while(move |it| it.at + LIFETIME <= now);
-        old.filter(|it| it.cleared_by.is_none()).map(|it| it.id)
+        let is_old = move |it: &&Waiting| it.at + LIFETIME <= now;
+        let has_deadline = |it: &Waiting| it.deadline.is_some() && !self.inherited.contains(&it.id);
+        let due =
+            self.by_deadline.iter().take_while(move |(at, _)| *at <= now).map(|(_, id)| &self.by_id[id]);
+        let old = self.iter().take_while(is_old).filter(move |it| !has_deadline(it));
+        old.chain(due.filter(move |it| has_deadline(it))).filter(|it| it.cleared_by.is_none()).map(|it| it.id)
     }
 
     pub fn undecided(&self, now: WallTime) -> usize {
@@ -271,7 +289,8 @@ impl Table {
         });
         let details =
             rows.iter().take(ROWS_SHOWN).map(|(it, _)| legible(&it.meaning.summary)).chain(rest).collect();
-        Some(Approval { id, summary, details, ..first.approval() })
+        let expires_at = rows.iter().map(|(it, _)| it.expires_at()).min()?;
+        Some(Approval { id, summary, details, expires_at, ..first.approval() })
     }
 
     pub fn insert(&mut self, waiting: Waiting) {
@@ -280,6 +299,7 @@ impl Table {
         self.usage.insert(caller.name(), (count + 1, bytes + waiting.size()));
         self.group(&waiting).map(|file| self.files.entry(file).or_default().insert(*number, *id));
         waiting.queue().map(|queue| self.cleared.entry(queue).or_default().insert(*number, *id));
+        self.by_deadline.extend(waiting.deadline.map(|at| (at, *id)));
         self.by_id.insert(*id, waiting);
     }
 
@@ -307,6 +327,7 @@ impl Table {
 
     fn remove(&mut self, id: Name) -> Option<Waiting> {
         let waiting = self.by_id.remove(&id)?;
+        waiting.deadline.map(|at| self.by_deadline.remove(&(at, id)));
         let token = waiting.caller.name();
         if let Some((identity, mut ids)) = self.by_identity.remove_entry(&waiting.identity()) {
             ids.remove(&id);

@@ -39,6 +39,7 @@ pub const UPLOT_STYLE: Asset = asset!("vendor/uplot.css");
 const NAMES: Asset = asset!("names.js");
 const PAGER: Asset = asset!("pager.js");
 const DIALOG: Asset = asset!("dialog.js");
+const EDITING: Asset = asset!("editing.js");
 const APPROVALS: Asset = asset!("approvals.js");
 
 pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
@@ -47,6 +48,9 @@ pub(crate) fn console<S: Clone + Send + Sync + 'static>() -> Router<S> {
         asset!("index.html"),
         asset!("console.js"),
         DIALOG,
+        EDITING,
+        asset!("stops.js"),
+        asset!("once.js"),
         asset!("overview.js"),
         asset!("traffic.js"),
         asset!("lanes.js"),
@@ -80,7 +84,9 @@ pub(crate) fn hub_console<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let own = [Asset { name: "index.html", ..asset!("hub.html") }, asset!("hub.js")];
     pages(
         "console",
-        [STYLE, ICON, DOM, FORMAT, CLIENT, SESSION, DIALOG, APPROVALS, NAMES, PAGER].into_iter().chain(own),
+        [STYLE, ICON, DOM, FORMAT, CLIENT, SESSION, DIALOG, EDITING, APPROVALS, NAMES, PAGER]
+            .into_iter()
+            .chain(own),
     )
 }
 

@@ -3,9 +3,11 @@
 import { accountPath, call, ignoreUnknownName, refreshNow } from "./client.js";
 import { ask } from "./dialog.js";
 import { aimedSubjects, badge, button, byId, el, onPress, show, table } from "./dom.js";
+import { askToChange } from "./editing.js";
 import { figure, heldParts, inFull, money } from "./format.js";
 import { chooseAccount } from "./pay.js";
 import { showReviews } from "./reviews.js";
+import { askToToggle } from "./stops.js";
 
 const ROWS = 25;
 
@@ -112,45 +114,58 @@ export async function showAccounts() {
 }
 
 /** @param {string} name */
-function freeze(name) {
-  const frozen = !listed.find((account) => account.name === name)?.frozen;
-  const [verb, text] = frozen
-    ? ["Freeze", "Nothing more leaves the account, and its pending payments stop. It can still receive."]
-    : ["Unfreeze", "The account can pay again."];
-  ask({ title: `${verb} account ${name}`, text, verb }, () =>
-    call(`${accountPath(name)}/freeze`, { frozen }, "PUT"),
-  );
-}
+const shownAccount = (name) => listed.find((account) => account.name === name);
+/** @param {string} name @returns {Promise<Api.Account>} */
+const readAccount = (name) => call(accountPath(name));
 
 /** @param {string} name */
-function screen(name) {
-  const screened = !listed.find((account) => account.name === name)?.screened;
-  const [verb, text] = screened
-    ? ["Screen", "What arrives for the account is held until you release or return it."]
-    : [
-        "Stop screening",
-        "What arrives goes into the balance. What is already held still needs your decision.",
-      ];
-  ask({ title: `${verb} account ${name}`, text, verb }, () =>
-    call(`${accountPath(name)}/screening`, { screened }, "PUT"),
-  );
-}
+const freeze = (name) =>
+  askToToggle({
+    subject: `account ${name}`,
+    path: `${accountPath(name)}/freeze`,
+    field: "frozen",
+    orderedAt: shownAccount(name)?.frozen_at,
+    read: async () => (await readAccount(name)).frozen_at,
+    order: [
+      "Freeze",
+      "Nothing more leaves the account, and its pending payments stop. It can still receive.",
+    ],
+    lift: ["Unfreeze", "The account can pay again."],
+  });
 
 /** @param {string} name */
-function nameHolder(name) {
-  const value = listed.find((account) => account.name === name)?.holder ?? "";
-  const text = "Payers' checks are held against this name. One who gives a close name is told it.";
-  const fields = [{ name: "holder", label: "Name", value, isText: true, isOptional: true }];
-  ask(
-    { title: `Holder of account ${name}`, text, verb: "Save", fields },
-    async ({ holder }) =>
-      holder !== undefined && call(`${accountPath(name)}/holder`, { holder: holder || null }, "PUT"),
-  );
-}
+const screen = (name) =>
+  askToToggle({
+    subject: `account ${name}`,
+    path: `${accountPath(name)}/screening`,
+    field: "screened",
+    orderedAt: shownAccount(name)?.screened_at,
+    read: async () => (await readAccount(name)).screened_at,
+    order: ["Screen", "What arrives for the account is held until you release or return it."],
+    lift: [
+      "Stop screening",
+      "What arrives goes into the balance. What is already held still needs your decision.",
+    ],
+  });
+
+/** @param {string} name */
+const nameHolder = (name) =>
+  askToChange({
+    seen: shownAccount(name)?.holder,
+    read: async () => (await readAccount(name)).holder,
+    questionOf: (holder) => ({
+      title: `Holder of account ${name}`,
+      text: "Payers' checks are held against this name. One who gives a close name is told it.",
+      verb: "Save",
+      fields: [{ name: "holder", label: "Name", value: holder ?? "", isText: true, isOptional: true }],
+    }),
+    write: (_, { holder }, query) =>
+      call(`${accountPath(name)}/holder?${query}`, { holder: holder || null }, "PUT"),
+  });
 
 /** @param {string} name */
 function payOut(name) {
-  const paysOut = !listed.find((account) => account.name === name)?.pays_out;
+  const paysOut = !shownAccount(name)?.pays_out;
   const [verb, text] = paysOut
     ? ["Start payouts", "What arrives waits until the account says that it has paid it out, or returns it."]
     : [

@@ -97,7 +97,15 @@ declare namespace Api {
     type: string;
     data?: { peer?: string; hub?: string; method?: string; asset?: string };
   };
-  type Peer = { name: string | null; key: string; id: string; up: boolean; frozen: boolean; lanes: Lane[] };
+  type Peer = {
+    name: string | null;
+    key: string;
+    id: string;
+    up: boolean;
+    frozen: boolean;
+    frozen_at?: number;
+    lanes: Lane[];
+  };
   type Load = { value: Amount; count: number };
 
   interface Lane {
@@ -111,6 +119,7 @@ declare namespace Api {
     receivable: Amount;
     flying_out: Load;
     flying_in: Load;
+    overdue: Load;
     counters: { owed: Amount; earned: Amount; hold_in: { captured: Amount } };
   }
 
@@ -171,6 +180,8 @@ declare namespace Api {
     pays_out?: boolean;
     holder?: string;
     frozen: boolean;
+    frozen_at?: number;
+    screened_at?: number;
     balances: Balance[];
     fee: { fixed: Record<string, Amount>; share_ppm: number } | null;
   };
@@ -179,6 +190,7 @@ declare namespace Api {
     balance: Amount;
     overdrawn: Amount;
     reserved: Amount;
+    overdue: Amount;
     held: Amount;
     to_pay_out?: Amount;
   };
@@ -238,6 +250,7 @@ declare namespace Api {
       amount: Amount;
       minimum: { exact?: Amount };
       memo: string;
+      mode: string;
     };
     at: number;
     id: string | null;
@@ -253,6 +266,8 @@ declare namespace Api {
     sent: Amount;
     delivered: Amount;
     in_doubt: Amount;
+    /** The console adds what has come back of a plain payment. */
+    paid_back?: Amount;
     failure: { code: string; message: string; cause: string; next_step: string; advice: string } | null;
   }
 
@@ -304,7 +319,7 @@ declare namespace Api {
     state: string;
     is_arriving: boolean;
     payee?: PayeeDetails;
-    payout?: Word & { screened: boolean; key: string | null };
+    payout?: Word & { screened: boolean; key: string | null; taken_by?: string };
     goes_to_origin?: boolean;
     payers_address?: string | null;
     deposit: { from: string | null } | null;
@@ -315,6 +330,7 @@ declare namespace Api {
 
   interface Activity {
     review?: Review;
+    hedge?: Hedge;
     sent?: Payment;
     received?: Whole & {
       closed: boolean;

@@ -1,10 +1,10 @@
 // The policy, and the requests that wait for a second person. A hub's console has the same page.
 
-import { accountPath, call } from "./client.js";
+import { accountPath, call, explain, searchHistory } from "./client.js";
 import { ask } from "./dialog.js";
 import { badge, button, byId, card, el, facts, onPress, queue, show, table } from "./dom.js";
 import { exact, methodOf, when } from "./format.js";
-import { withNames } from "./names.js";
+import { verdictOf, withNames } from "./names.js";
 import { pager } from "./pager.js";
 
 /** @type {Api.Approval[]} */
@@ -14,11 +14,18 @@ const pages = pager(byId("approval-list"));
 /** @param {Api.Approval} approval */
 const asker = ({ by }) => by ?? "(admin)";
 
+/** One that expires within this time, as a firm price does, stands out. */
+const SOON_MS = 86_400_000;
+
+/** @param {Api.Approval} approval */
+const expiryOf = ({ expires_at: at }) => el(at - Date.now() < SOON_MS ? "span.warn" : "span.note", when(at));
+
 /** @param {Api.Approval} approval */
 const waitingRow = (approval) => [
   el("span.note", when(approval.at)),
   asker(approval),
   el("span.memo", approval.summary),
+  expiryOf(approval),
   [button("Approve", "approve", approval.id), button("Reject", "reject", approval.id)],
 ];
 
@@ -29,7 +36,6 @@ const sequels = new Map();
 /** Even what has arrived may come back. */
 const SETTLED_MS = 60_000;
 const MS_PER_ROW = 10;
-const MAX_PAGES = 30;
 
 /** @param {Api.Payment} payment @returns {Sequel} */
 function ofPayment({ outcome }) {
@@ -43,19 +49,8 @@ function ofPayment({ outcome }) {
   return { words: words ?? outcome.replace("_", " "), isSettled: words !== undefined };
 }
 
-/** Newest first. @param {string} account @param {Record<string, string>} filter */
-async function search(account, filter) {
-  /** @type {Api.Activity[]} */
-  const found = [];
-  const query = new URLSearchParams({ ...filter, limit: "1000" });
-  for (let read = 0; read < MAX_PAGES; read++) {
-    const { entries, next } = await call(`${accountPath(account)}/history?${query}`);
-    found.push(...entries);
-    if (!next) break;
-    query.set("before", next);
-  }
-  return found;
-}
+/** @param {string} account @param {Record<string, string>} filter */
+const search = (account, filter) => searchHistory(`${accountPath(account)}/history`, filter);
 
 /** The first payments under a prefix that began after an approval, and have ended. @param {string} account @param {string} prefix @param {number} since @param {number} count */
 async function endedUnder(account, prefix, since, count) {
@@ -181,7 +176,10 @@ export async function showApprovals() {
     byId("approval-list"),
     card(
       ["Waiting for a second person", el("span.note", "oldest first")],
-      queue(query, table(["Asked", "By", "~Request", ">"], listed.map(waitingRow), "Nothing waits.")),
+      queue(
+        query,
+        table(["Asked", "By", "~Request", "Expires", ">"], listed.map(waitingRow), "Nothing waits."),
+      ),
       pages.buttons(page.next),
     ),
     card("Policy", policyOf(page)),
@@ -198,6 +196,18 @@ function explained(line, { summary }) {
   );
 }
 
+/** @param {string} id @param {HTMLElement} place */
+async function showCheck(id, place) {
+  show(place, el("p.note", "If it names a payee, its receiver is being asked about that name…"));
+  try {
+    /** @type {Api.Check | null} */
+    const check = await call(`/v1/approvals/${id}/check`);
+    show(place, check && facts([["The receiver says", verdictOf(check)]]));
+  } catch (error) {
+    show(place, el("p.warn", `If it names a payee, that could not be checked: ${explain(error)}.`));
+  }
+}
+
 /** @param {"Approve" | "Reject"} verb @param {string} text */
 const deciding = (verb, text) => (/** @type {string} */ id) => {
   const approval = listed.find((it) => it.id === id);
@@ -210,9 +220,13 @@ const deciding = (verb, text) => (/** @type {string} */ id) => {
         approval.details.map((line) => el("span.memo", explained(line, approval))),
     ],
     ["Asked", `by ${asker(approval)}, ${when(approval.at)}`],
+    ["Expires", expiryOf(approval)],
     ["Id", el("code", id)],
   ]);
-  ask({ title: `${verb} this request`, text, verb, subject: [subject] }, () =>
+  const check = el("div");
+  // A hub makes no payments.
+  const whenShown = verb === "Approve" && byId("pay-page") ? showCheck(id, check) : undefined;
+  ask({ title: `${verb} this request`, text, verb, subject: [subject, check], whenShown }, () =>
     call(`/v1/approvals/${id}/${verb.toLowerCase()}`, {}),
   );
 };

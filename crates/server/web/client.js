@@ -16,6 +16,9 @@ const REFRESH_MS = 1000;
 const READ_TIMEOUT_MS = 5000;
 /** The node answers within 40 s, even if the payment is still pending. */
 const WRITE_TIMEOUT_MS = 50_000;
+/** A request that the node has not seen may still be on its way. The node waits 30 s for a body. */
+export const IN_TRANSIT_MS = 35_000;
+const MAX_PAGES = 30;
 const PARSERS_WORDS = /^Failed to deserialize [^:]*: (\w+: )?| at line \d+ column \d+$/g;
 
 /** The server answered, and said no. */
@@ -29,10 +32,16 @@ export class Refused extends Error {
     this.status = status;
     this.earlier = earlier;
   }
+
+  /** The id of the approval that it waits for, or that has rejected it. @type {string | undefined} */
+  approval;
 }
 
 /** Nothing has changed yet, but it will if a second person approves. */
 export class Awaiting extends Refused {}
+
+/** What the request changes is no longer as it said. */
+export class Changed extends Refused {}
 
 /** A second person has said no to the request with this key. */
 export class Rejected extends Refused {}
@@ -57,8 +66,10 @@ export async function call(path, body, method = "POST") {
   }
   const answer = await response.json().catch(() => undefined);
   const message = answer?.error?.message ?? `the server answered ${response.status}`;
-  if (answer?.error?.approval) throw new Awaiting(response.status, message);
-  if (answer?.error?.rejection) throw new Rejected(response.status, message);
+  const { approval: awaited, rejection, code } = answer?.error ?? {};
+  if (awaited) throw Object.assign(new Awaiting(response.status, message), { approval: awaited.id });
+  if (rejection) throw Object.assign(new Rejected(response.status, message), { approval: rejection });
+  if (code === "changed") throw new Changed(response.status, message);
   const refusal = new Refused(response.status, message.replace(PARSERS_WORDS, ""), answer?.earlier);
   throw Object.assign(refusal, { reason: answer?.error?.cause });
 }
@@ -75,6 +86,20 @@ export async function* pendingOf(path, limit = 1000) {
     yield* page.payments;
     after = page.next;
   } while (after);
+}
+
+/** Newest first. @param {string} path Of a history. @param {Record<string, string>} filter @returns {Promise<Api.Activity[]>} */
+export async function searchHistory(path, filter) {
+  /** @type {Api.Activity[]} */
+  const found = [];
+  const query = new URLSearchParams({ ...filter, limit: "1000" });
+  for (let read = 0; read < MAX_PAGES; read++) {
+    const { entries, next } = await call(`${path}?${query}`);
+    found.push(...entries);
+    if (!next) break;
+    query.set("before", next);
+  }
+  return found;
 }
 
 /** @param {unknown} error */

@@ -15,7 +15,7 @@ import { showOverview, showWithoutStatus } from "./overview.js";
 import { showAccount } from "./pay.js";
 import { showPeers } from "./peers.js";
 import { showPrices } from "./prices.js";
-import { customer } from "./session.js";
+import { customer, noteCaller } from "./session.js";
 import { noteTraffic } from "./traffic.js";
 
 const MAX_NAMED_PEERS = 3;
@@ -102,6 +102,7 @@ async function refreshOperator(open) {
     const status = await readStatus();
     problems = status.problems.map((it) => (status.moves_due.includes(it) ? inCents(it) : it));
     setOwnId(status.id);
+    noteCaller(status.caller);
     noteTraffic(status.traffic);
     show(byId("identity"), identity(status));
     await Promise.all([followOutbox(status.id), PAGES[open](status)]);

@@ -1,8 +1,7 @@
 // A maker's profit, its positions, and its latest trades and hedges.
 
 import { periodOf } from "./books.js";
-import { call, refreshNow } from "./client.js";
-import { askOnce } from "./dialog.js";
+import { call, refreshNow, searchHistory } from "./client.js";
 import { badge, button, byId, card, el, onPress, show, table, tile } from "./dom.js";
 import {
   figure,
@@ -15,9 +14,12 @@ import {
   toUnits,
   when,
 } from "./format.js";
+import { askOnce } from "./once.js";
 import { gauge } from "./prices.js";
 
 const ROWS = 15;
+/** The browser's clock may be this far ahead of the node's. */
+const CLOCKS_APART_MS = 86_400_000;
 
 const chosen = /** @type {HTMLSelectElement} */ (byId("profit-period"));
 /** @type {Api.Risk | null} */
@@ -127,14 +129,38 @@ function record(side, asset) {
       isOptional: true,
       isText: true,
     },
-    { name: "settled", label: "Its money has already moved at the hubs", value: "", isCheck: true },
-    { name: "force", label: "Force it, even if the node doubts its price or size", value: "", isCheck: true },
+    {
+      name: "settled",
+      label: "Its money has already moved at the hubs",
+      value: "",
+      isOptional: true,
+      isCheck: true,
+    },
+    {
+      name: "force",
+      label: "Force it, even if the node doubts its price or size",
+      value: "",
+      isOptional: true,
+      isCheck: true,
+    },
   ];
   const title = `Record a ${side === "buy" ? "purchase" : "sale"} of ${asset}`;
   const text = "The positions move once: now, unless its money has already moved them.";
-  askOnce({ title, text, verb: "Record", fields }, ({ settled, force, ...typed }) =>
-    call("/v1/maker/hedges", { side, asset, ...typed, settled: !!settled, force: !!force }),
+  askOnce(
+    { title, text, verb: "Record", fields },
+    ({ settled, force, ...typed }) =>
+      call("/v1/maker/hedges", { side, asset, ...typed, settled: !!settled, force: !!force }),
+    isRecorded,
   );
+}
+
+/** @param {import("./once.js").Sent} sent */
+async function isRecorded({ key, sentAt }) {
+  const found = await searchHistory("/v1/maker/hedges", {
+    reference: key,
+    since: String(sentAt - CLOCKS_APART_MS),
+  });
+  return found.some(({ hedge }) => hedge?.key === key);
 }
 
 onPress(byId("dealing"), { buy: (asset) => record("buy", asset), sell: (asset) => record("sell", asset) });

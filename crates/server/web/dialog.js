@@ -1,10 +1,21 @@
 // The one dialog. The browser keeps the keyboard inside it, closes it on Escape, and gives the focus back.
 
-import { Awaiting, explain, refreshNow, refuseAmbiguous, Refused, Rejected } from "./client.js";
-import { byId, el, elWith, facts, show } from "./dom.js";
+import { Awaiting, explain, refreshNow, refuseAmbiguous, Refused } from "./client.js";
+import { byId, el, elWith, show } from "./dom.js";
 
 /** @typedef {import("./dom.js").Child} Child */
-/** @typedef {{ name: string, label: string, value: string, isOptional?: boolean, isText?: boolean, isRate?: boolean, isCheck?: boolean }} Field */
+
+/**
+ * @typedef {object} Field
+ * @property {string} name
+ * @property {string} label
+ * @property {string} value
+ * @property {string} [typed] An edit from an earlier dialog, which it opens with.
+ * @property {boolean} [isOptional]
+ * @property {boolean} [isText]
+ * @property {boolean} [isRate]
+ * @property {boolean} [isCheck]
+ */
 
 const dialog = /** @type {HTMLDialogElement} */ (byId("dialog"));
 
@@ -44,6 +55,7 @@ export const inform = (title, ...content) => void open(title, content);
  * @property {string} verb
  * @property {Child[]} [subject]
  * @property {Field[]} [fields]
+ * @property {Promise<unknown>} [whenShown] Its subject is still being read, and it cannot be answered until then.
  * @property {boolean} [isUnrepeatable] A second request would act again, so none is offered after a lost answer.
  */
 
@@ -52,18 +64,22 @@ export const inform = (title, ...content) => void open(title, content);
  * @param {Question} question
  * @param {(edits: Record<string, string>) => Promise<unknown>} change Gets the fields that were edited.
  */
-export function ask({ title, text, verb, subject = [], fields = [], isUnrepeatable }, change) {
-  const inputs = fields.map(({ name, label, value, isOptional, isText, isCheck }) => {
-    if (isCheck) return el("label.check", elWith("input", { name, type: "checkbox", value: "yes" }), label);
+export function ask({ title, text, verb, subject = [], fields = [], whenShown, isUnrepeatable }, change) {
+  const inputs = fields.map(({ name, label, value, typed = value, isOptional, isText, isCheck }) => {
+    const required = !isOptional;
+    if (isCheck)
+      return el("label.check", elWith("input", { name, type: "checkbox", value: "yes", required }), label);
     const inputmode = !isText && "decimal";
     return el(
       "label",
       label,
-      elWith("input", { name, value, inputmode, autocomplete: "off", required: !isOptional }),
+      elWith("input", { name, value: typed, inputmode, autocomplete: "off", required }),
     );
   });
   const [news, action] = [elWith("p", { role: "alert" }), el("button.primary", verb)];
   const { form, close } = open(title, [...subject, el("p", text), ...inputs, news], action);
+  action.toggleAttribute("disabled", !!whenShown);
+  void whenShown?.then(() => action.removeAttribute("disabled"));
   /** @param {boolean} isBusy */
   function setBusy(isBusy) {
     [form.ariaBusy, close.hidden] = [String(isBusy), isBusy];
@@ -115,79 +131,7 @@ export function ask({ title, text, verb, subject = [], fields = [], isUnrepeatab
   });
 }
 
-/**
- * For a request that sets a whole entry. Only what was edited changes, whatever else has since the dialog opened.
- * The node refuses a write if the entry is no longer as it was read, and the edits are then laid over the new one.
- * @template T
- * @param {Question} question @param {() => Promise<T>} read
- * @param {(was: T, edits: Record<string, string>, query: string) => Promise<unknown>} write
- */
-export const askToEdit = (question, read, write) =>
-  ask(question, async (edits) => {
-    if (Object.keys(edits).length === 0) return;
-    for (let triesLeft = 2; ; triesLeft--) {
-      const was = await read();
-      try {
-        return await write(was, edits, `?${new URLSearchParams({ was: JSON.stringify(was ?? null) })}`);
-      } catch (error) {
-        if (!(error instanceof Refused && error.status === 409 && triesLeft > 0)) throw error;
-      }
-    }
-  });
-
 export const newKey = () => `console-${Date.now()}-${crypto.getRandomValues(new BigUint64Array(1))}`;
 
 /** @param {string} key */
 export const isConsoles = (key) => /^console-\d+-\d+$/.test(key);
-
-/**
- * For a request that counts once for each key. It is stored before it is sent, and until the node has answered it,
- * every tab that opens this dialog offers that same request and no other.
- * @param {Question} question Its title names it in the storage.
- * @param {(request: Record<string, string>) => Promise<unknown>} send Gets the edits, and a `key` unless one was typed.
- */
-export function askOnce(question, send) {
-  const place = `request from ${location.pathname} ${question.title}`;
-  /** @param {string} request */
-  async function settle(request) {
-    const forget = () => localStorage.getItem(place) === request && localStorage.removeItem(place);
-    const isRepeat = !!localStorage.getItem(place);
-    try {
-      if (!isRepeat) localStorage.setItem(place, request);
-    } catch {
-      throw new Refused(0, "the browser cannot store the request's key");
-    }
-    try {
-      await send(JSON.parse(request));
-      forget();
-    } catch (error) {
-      // These refusals come before the node has looked at the key.
-      const isAnswer =
-        error instanceof Refused &&
-        error.status < 500 &&
-        (!isRepeat ||
-          error instanceof Awaiting ||
-          error instanceof Rejected ||
-          ![401, 403, 408, 429].includes(error.status));
-      if (!isAnswer) return askAgain(request, `: ${explain(error)}`);
-      forget();
-      throw error;
-    }
-  }
-  /** @param {string} request @param {string} [why] */
-  function askAgain(request, why = "") {
-    const typed = JSON.parse(request);
-    const subject = [
-      el("p.warn", `This was sent, and may have been done${why}.`),
-      facts((question.fields ?? []).map(({ name, label }) => [label, typed[name] && el("bdi", typed[name])])),
-    ];
-    const text = "Sending it again cannot count it twice. Do that before you enter another.";
-    ask({ title: question.title, subject, text, verb: "Send again" }, () => settle(request));
-  }
-  const earlier = localStorage.getItem(place);
-  if (earlier) return askAgain(earlier);
-  ask(question, async (edits) => {
-    const otherTabs = localStorage.getItem(place);
-    return otherTabs ? askAgain(otherTabs) : settle(JSON.stringify({ key: newKey(), ...edits }));
-  });
-}

@@ -79,8 +79,13 @@ export function adviceFor({ state, outcome, order, sent: paid, delivered, outsid
   return "Get a new quote to try again, later or for less.";
 }
 
+/** Anybody can write the memo that names a plain payment, so only the money counts. The rest is the cost of both ways. */
+const WHOLE_RETURN = 0.9;
+
 /** A remittance's status says more than that it arrived. @param {Api.Payment} payment */
-function fateOf({ state, outcome, status }) {
+function fateOf({ state, outcome, status, sent, fee, paid_back: paidBack }) {
+  if (paidBack && outcome === "arrived")
+    return Number(paidBack) >= WHOLE_RETURN * (Number(sent) - Number(fee)) ? "returned" : "partly returned";
   if (outcome === "coming_back") return "returning";
   if (outcome === "given_up") return "given up";
   if (outcome === "back") return status?.state === "cancelled" ? "cancelled" : "returned";
@@ -131,6 +136,7 @@ function sent(payment) {
           `${inFull(back.came_back, method)}, of at least ${inFull(back.minimum, method)}`,
       ],
       ["Given back", back?.restored && inFull(back.restored, method)],
+      ["Paid back, by payments whose memo names it", payment.paid_back && inFull(payment.paid_back, method)],
       ["Amount asked", inFull(order.amount, method)],
       [state === "pending" ? "Paid so far" : "Paid", inFull(sent, method)],
       ["Fee, included", hasPaid && (Number(fee) > 0 ? inFull(fee, method) : "none")],
@@ -279,6 +285,7 @@ const reviewed = (review) => ({
     ["Payer, by its own word", payerOf(review)],
     ["Payee", payeeOf(review.payee)],
     ["Payout", review.payout && wordOf(review.payout)],
+    ["Taken by", review.payout?.taken_by],
     ["Return address", code(review.return_address)],
     ["Id", code(review.id)],
   ],

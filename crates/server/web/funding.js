@@ -1,8 +1,8 @@
 // Where the node's money is in each method: at the hub, or split among its peers' holds.
 
 import { call } from "./client.js";
-import { ask } from "./dialog.js";
 import { badge, bar, button, byId, card, el, onPress, show, table, tile } from "./dom.js";
+import { askToChange } from "./editing.js";
 import { assetOf, fromUnits, hubOf, money, percent, toUnits, total } from "./format.js";
 import { peerLabel, readPeers } from "./names.js";
 import { showTreasury } from "./treasury.js";
@@ -114,13 +114,23 @@ export async function showFunding(status) {
 
 /** @param {string} method */
 function changeCapital(method) {
-  const value = accounts.find((account) => account.method === method)?.capital ?? "";
+  /** @param {Api.HubAccount[]} all */
+  const capitalIn = (all) => all.find((account) => account.method === method)?.capital;
   const text =
     "The most that all peers together are prepaid. Leave it empty to fund each lane to its hold limit.";
-  const fields = [{ name: "capital", label: `Capital, in ${assetOf(method)}`, value, isOptional: true }];
-  ask({ title: `Capital in ${method}`, text, verb: "Save", fields }, async ({ capital }) => {
-    if (capital === undefined) return;
-    await call(`/v1/capital/${method}`, capital ? { capital } : {}, capital ? "PUT" : "DELETE");
+  askToChange({
+    seen: capitalIn(accounts),
+    read: async () => capitalIn((await call("/v1/status")).hub_accounts),
+    questionOf: (capital) => ({
+      title: `Capital in ${method}`,
+      text,
+      verb: "Save",
+      fields: [
+        { name: "capital", label: `Capital, in ${assetOf(method)}`, value: capital ?? "", isOptional: true },
+      ],
+    }),
+    write: (_, { capital }, query) =>
+      call(`/v1/capital/${method}?${query}`, capital ? { capital } : {}, capital ? "PUT" : "DELETE"),
   });
 }
 

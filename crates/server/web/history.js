@@ -4,7 +4,7 @@ import { accountPath, call, explain, pendingOf } from "./client.js";
 import { inform } from "./dialog.js";
 import { aimedSubjects, badge, button, byId, el, facts, offer, onPress, show, table } from "./dom.js";
 import { entriesOf, payeeOf } from "./entries.js";
-import { methodsOf, money, when } from "./format.js";
+import { methodsOf, money, toUnits, total, when } from "./format.js";
 import { nodesNamed } from "./names.js";
 import { RECOURSE, recourseFor } from "./recourse.js";
 import { openStatement } from "./statement.js";
@@ -31,6 +31,7 @@ const TONES = {
   "paid out": "good",
   credited: "good",
   cancelled: "plain",
+  "partly returned": "warn",
 };
 
 const form = /** @type {HTMLFormElement} */ (byId("search"));
@@ -92,8 +93,28 @@ async function withReturn(entry, path) {
     if (!orders.has(name)) orders.set(name, (await read(back.key).catch(() => undefined))?.order);
     return { return: { ...back, order: orders.get(name) } };
   }
-  if (sent?.outcome !== "coming_back") return entry;
+  // One that names a payee has a new row as soon as its receiver says that it comes back.
+  const mayHaveTurned = sent?.outcome === "arrived" && sent.order.mode === "atomic" && !sent.order.payee;
+  if (!sent || (sent.outcome !== "coming_back" && !mayHaveTurned)) return entry;
   return { sent: await read(sent.order.key) };
+}
+
+/** By account, method and the id of a plain payment: the receipts that name it. They are newer, and so are read first. @type {Map<string, Map<string | null, bigint>>} */
+const paidBack = new Map();
+
+/** A plain payment comes back as a payment of its own. @param {Api.Activity} entry @param {string} path @returns {Api.Activity} */
+function withPaidBack(entry, path) {
+  const { sent, received } = entry;
+  const [, id] = /^(?:return|refund) of (\w+)$/.exec(received?.memo ?? "") ?? [];
+  if (received && id) {
+    const [name, { delivered, withheld = "0" }] = [`${path} ${received.method} ${id}`, received];
+    paidBack.set(
+      name,
+      (paidBack.get(name) ?? new Map()).set(received.id, toUnits(delivered) - toUnits(withheld)),
+    );
+  }
+  const amounts = sent && paidBack.get(`${path} ${sent.order.from} ${sent.id}`);
+  return amounts ? { sent: { ...sent, paid_back: total([...amounts.values()]) } } : entry;
 }
 
 /** The node may give a short page before the end. @param {typeof view} asked @param {string} path */
@@ -118,7 +139,7 @@ async function readPage(asked, path) {
     const isWanted = (/** @type {import("./entries.js").Entry} */ it) =>
       !search || readsAs(it, asked.filter.search) || mentions([it.id], asked.filter.search);
     const current = await Promise.all(page.entries.map((entry) => withReturn(entry, path)));
-    entries.push(...current.flatMap(entriesOf).filter(isWanted));
+    entries.push(...current.flatMap((entry) => entriesOf(withPaidBack(entry, path))).filter(isWanted));
     before = page.next;
   } while (before && entries.length < ROWS && asked === view);
   return { entries, before };

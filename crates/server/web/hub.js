@@ -17,6 +17,7 @@ import {
   show,
   table,
 } from "./dom.js";
+import { askToChange } from "./editing.js";
 import { exact, inFull, shortId, when } from "./format.js";
 import { pager } from "./pager.js";
 
@@ -148,9 +149,13 @@ function checkDay(day) {
     throw new Refused(400, "write the day as year-month-day, such as 2027-01-31");
 }
 
+const localDay = () => new Date().toLocaleDateString("sv");
+
 /** The hub answers a repeat as it did the first request. @param {string} day */
 async function closeDay(day) {
   checkDay(day);
+  // The hub takes any day that has begun somewhere, and today could then never be closed.
+  if (day > localDay()) throw new Refused(400, `${day} has not begun here, where it is ${localDay()}`);
   /** @type {Hub.Day[] | undefined} */
   const days = await call(`/v1/days?from=${day}`).catch(ignoreUnknownName);
   const closed = days?.find((it) => it.day === day);
@@ -161,7 +166,7 @@ async function closeDay(day) {
 onPress(byId("days"), {
   close() {
     const [today, text] = [
-      new Date().toLocaleDateString("sv"),
+      localDay(),
       "It ends now, for good. Whatever is booked later belongs to the next.",
     ];
     ask(
@@ -236,16 +241,20 @@ async function download(key, day) {
 
 onPress(byId("member-list"), {
   rename(key) {
-    const old = members.find((it) => it.key === key)?.name ?? "";
-    const question = {
-      title: "Name a member",
-      text: "Commands take the name in place of the key.",
-      verb: "Save",
-    };
-    ask(
-      { ...question, subject: [el("code.memo", key)], fields: textField("name", "Name", old) },
-      async ({ name }) => name && call(`/v1/members/${key}`, { name }, "PUT"),
-    );
+    /** @param {Hub.Member[]} all */
+    const nameIn = (all) => all.find((it) => it.key === key)?.name;
+    askToChange({
+      seen: nameIn(members),
+      read: async () => nameIn((await find(key)).members),
+      questionOf: (name) => ({
+        title: "Name a member",
+        text: "Commands take the name in place of the key.",
+        verb: "Save",
+        subject: [el("code.memo", key)],
+        fields: textField("name", "Name", name ?? ""),
+      }),
+      write: (_, { name }, query) => call(`/v1/members/${key}?${query}`, { name }, "PUT"),
+    });
   },
   statement(key) {
     const question = {
@@ -267,5 +276,22 @@ function reveal() {
   return open;
 }
 
+async function showProblems() {
+  /** @type {string[]} */
+  let problems = [];
+  try {
+    ({ problems } = await call("/v1/status"));
+  } finally {
+    show(
+      byId("problems"),
+      problems.map((problem) => el("p", problem)),
+    );
+  }
+}
+
 addEventListener("hashchange", reveal);
-await keepFresh(() => PAGES[reveal()]());
+await keepFresh(async () => {
+  const open = reveal();
+  await showProblems();
+  await PAGES[open]();
+});

@@ -25,16 +25,16 @@ export function exposureBar(lane) {
 }
 
 /** The method, and why the lane may carry nothing. @param {Api.Lane} lane */
-export function laneLabel({ method, limits, agreed, exposure }) {
-  const name = el("span", method);
-  if (!limits) return [name, badge("closed", "plain")];
-  if (!agreed) return [name, badge("not agreed", "warn")];
-  return [name, Number(exposure) < LOW * Number(limits.hold) && badge("low", "warn")];
+export function laneLabel({ method, limits, agreed, exposure, overdue }) {
+  const name = [el("span", method), Number(overdue.value) > 0 && badge("overdue", "warn")];
+  if (!limits) return [...name, badge("closed", "plain")];
+  if (!agreed) return [...name, badge("not agreed", "warn")];
+  return [...name, Number(exposure) < LOW * Number(limits.hold) && badge("low", "warn")];
 }
 
 /** Each counts only where those before it are equal. Whole percents keep rows in their places. @param {Api.Peer} peer @param {Api.Lane} lane */
 const urgency = (peer, lane) =>
-  [Math.round(100 * shareOf(lane)), Number(lane.loss) > 0, !peer.up].map(Number);
+  [Math.round(100 * shareOf(lane)), Number(lane.loss) > 0, lane.overdue.count > 0, !peer.up].map(Number);
 
 /** Nearest their bound first. @param {Api.Peer[]} peers */
 export function lanesByUrgency(peers) {

@@ -1,7 +1,7 @@
 // One name for each node, on every page: the operator's name for a peer, and otherwise the start of its id.
 
 import { call } from "./client.js";
-import { badge, elWith } from "./dom.js";
+import { badge, el, elWith } from "./dom.js";
 import { nodeOf, shortId } from "./format.js";
 import { customer } from "./session.js";
 
@@ -63,4 +63,18 @@ export function peerLabel({ name, id, up, frozen }, { hung_peers: hung }) {
   const dot = elWith(`i.dot.${tone}`, { title: state, role: "img", "aria-label": state });
   const note = name ? state !== "up" && badge(state, up ? "warn" : "bad") : badge("removed", "plain");
   return [dot, nameOf(id), note, frozen && badge("frozen", "warn")];
+}
+
+/** @type {Record<string, [import("./dom.js").Tone, string]>} */
+const RESULTS = {
+  match: ["good", "the name matches"],
+  close: ["warn", "the name is close"],
+  none: ["bad", "no such payee"],
+  unknown: ["warn", "not confirmed"],
+};
+
+/** What a receiver has said of a payee's name. @param {Api.Check} check */
+export function verdictOf({ result, name }) {
+  const [tone, words] = RESULTS[result];
+  return el("div", badge(words, tone), name && [" On record: ", el("bdi", name)]);
 }

@@ -65,15 +65,7 @@ function choose(id, mayRelay) {
         "Your customers' payments go round it, or fail if they cannot. They can still pay its accounts.",
       ];
   ask({ title: `${verb} ${nameOf(id).textContent} as a relay`, text, verb }, async () => {
-    /** @type {{ only?: string[] | null, never?: string[] }} */
-    const { only, never = [] } = (await call("/v1/settings")).relays ?? {};
-    /** @param {string[]} ids @param {boolean} hasIt */
-    const amended = (ids, hasIt) => [...ids.filter((other) => other !== id), ...(hasIt ? [id] : [])];
-    await call(
-      "/v1/relays",
-      { only: only && amended(only, mayRelay), never: amended(never, !mayRelay) },
-      "PUT",
-    );
+    await call(`/v1/relays/${id}`, { may_relay: mayRelay }, "PUT");
     turnTo(earlier);
   });
 }

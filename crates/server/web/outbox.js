@@ -3,15 +3,13 @@
 // Each is written to local storage before it is sent. So its key outlives a lost answer, a reload and a closed tab,
 // and every tab shows it. Signing out leaves little but the key, for which the node tells the rest to its owner.
 
-import { accountPath, Awaiting, call, explain, Refused, Rejected } from "./client.js";
+import { accountPath, Awaiting, call, explain, IN_TRANSIT_MS, Refused, Rejected } from "./client.js";
 import { byId, card, el, elWith, onPress, show } from "./dom.js";
 import { adviceFor } from "./entries.js";
 import { inFull, methodOf, moneyIn, when } from "./format.js";
-import { customer, isAccepted } from "./session.js";
+import { caller, customer, isAccepted } from "./session.js";
 
 const PREFIX = `payment from ${location.pathname} `;
-/** A request that the node has not seen may still be on its way. The node waits 30 s for a body. */
-const IN_TRANSIT_MS = 35_000;
 /** In the tab's own storage: the entry whose outcome is beside the form, where a reload would wipe it unseen. */
 const TOLD = `outcome at ${location.pathname}`;
 
@@ -22,6 +20,10 @@ const TOLD = `outcome at ${location.pathname}`;
  * @property {number} sentAt
  * @property {string} account Empty once its customer has signed out.
  * @property {number} [owner] Then the mark of that account.
+ * @property {number} [by] The mark of the operator who sent it. Nobody else can take its card away from them.
+ * @property {number[]} [dismissedBy] The marks of the others who have seen how it ended.
+ * @property {string} [approval] The id of the one that it has waited for.
+ * @property {Api.Approval} [request] That approval, as it was last read.
  * @property {Api.NewPayment} [order] It does not outlast a sign-out.
  * @property {Api.Payment} [payment] As the node last gave it.
  * @property {string} [refusal] Why the node did not take it.
@@ -39,6 +41,8 @@ const sending = new Set();
 const watched = new Set();
 /** What this tab knows of the entries that a sign-out has left. @type {Map<string, Entry>} */
 const adopted = new Map();
+/** The key of the payment whose outcome is beside the form, if that has kept its card too. @type {string | undefined} */
+let toldWithCard;
 const otherTabs = new BroadcastChannel(PREFIX);
 otherTabs.addEventListener("message", ({ data: key }) => sending.has(key) && watched.add(key));
 
@@ -68,10 +72,11 @@ const hasEnded = (payment) => !!payment && payment.state !== "pending" && !(Numb
 const isOver = ({ payment, refusal, awaitsApproval }) =>
   payment ? hasEnded(payment) : !!refusal && !awaitsApproval;
 
-/** A remittance that has arrived may yet be paid out or come back. @param {Entry} entry */
+/** A remittance or an atomic payment that has arrived may yet be paid out or come back. @param {Entry} entry */
 function mayChange(entry) {
   const { outcome, order, status } = entry.payment ?? {};
-  const waits = outcome === "arrived" && !!order?.payee && status?.state !== "credited";
+  const waits =
+    outcome === "arrived" && (order?.payee ? status?.state !== "credited" : order?.mode === "atomic");
   return !isOver(entry) || waits || outcome === "coming_back" || (!!order && !outcome);
 }
 
@@ -83,11 +88,26 @@ function stored() {
     .filter((entry) => entry.node === (node ?? entry.node));
 }
 
-const entries = () => stored().filter(({ account }) => account && account === (customer() ?? account));
+const readable = () => stored().filter(({ account }) => account && account === (customer() ?? account));
+
+const entries = () => readable().filter(({ key, dismissedBy }) => !dismissedBy?.includes(ownMark(key)));
 
 /** Enough to know an account again, and too little to spell its name. @param {string} key @param {string} account */
 const markOf = (key, account) =>
   [...(key + account)].reduce((mark, letter) => (257 * mark + letter.charCodeAt(0)) % 1_000_003, 0);
+
+/** @param {string} key */
+const ownMark = (key) => markOf(key, caller);
+
+/** @param {Entry} entry */
+const isOwn = ({ key, by }) => by === undefined || by === ownMark(key);
+
+/** @param {string} key */
+function dismiss(key) {
+  const entry = load(key);
+  if (!entry || isOwn(entry)) return forget(key);
+  save({ ...entry, dismissedBy: [...(entry.dismissedBy ?? []), ownMark(key)] });
+}
 
 /** Takes up what this account left when it signed out. @param {string} account */
 function adopt(account) {
@@ -97,7 +117,10 @@ function adopt(account) {
 }
 
 /** The payer has gone on to something else. */
-export const noteOutcomeSeen = () => sessionStorage.removeItem(TOLD);
+export function noteOutcomeSeen() {
+  sessionStorage.removeItem(TOLD);
+  toldWithCard = undefined;
+}
 
 function recallOutcome() {
   const told = sessionStorage.getItem(TOLD);
@@ -108,11 +131,12 @@ recallOutcome();
 
 addEventListener("signout", () => {
   noteOutcomeSeen();
-  for (const { key, node: to, sentAt, account, owner, refusal, awaitsApproval } of entries()) {
-    const whose =
-      customer() || owner !== undefined ? { account: "", owner: markOf(key, account) } : { account };
-    if (refusal && !awaitsApproval) forget(key);
-    else save({ key, node: to, sentAt, ...whose });
+  for (const entry of readable()) {
+    const { key, node: to, sentAt, account, owner, by, dismissedBy, approval, refusal } = entry;
+    const isCustomers = by === undefined && (customer() || owner !== undefined);
+    const whose = isCustomers ? { account: "", owner: markOf(key, account) } : { account, by, dismissedBy };
+    if (refusal && !approval && isOwn(entry)) forget(key);
+    else save({ key, node: to, sentAt, approval, ...whose });
   }
 });
 
@@ -179,7 +203,14 @@ async function post(entry) {
  */
 export async function send(account, order) {
   const { key } = order;
-  const entry = { key, node: node ?? "", account, order, sentAt: Date.now() };
+  const entry = {
+    key,
+    node: node ?? "",
+    account,
+    order,
+    sentAt: Date.now(),
+    by: customer() ? undefined : ownMark(key),
+  };
   try {
     save(entry);
   } catch {
@@ -189,7 +220,12 @@ export async function send(account, order) {
   const payment = load(key)?.payment;
   // A browser may repeat a request by itself, and a busy node has not looked at the key.
   const isRefused = !payment && error instanceof Refused && error.status < 500 && error.status !== 429;
-  if (isRefused) update(key, { refusal: explain(error), awaitsApproval: error instanceof Awaiting });
+  if (isRefused)
+    update(key, {
+      refusal: explain(error),
+      awaitsApproval: error instanceof Awaiting,
+      approval: error.approval,
+    });
   const isAwaitedElsewhere = watched.delete(key) || document.hidden || byId("pay-page").hidden;
   // A repeat is asked about beside the form.
   const isRepeat = isRefused && error.earlier;
@@ -197,7 +233,7 @@ export async function send(account, order) {
   if (isRepeat || (isFinal && !isAwaitedElsewhere)) {
     if (!isRepeat && load(key)?.account) sessionStorage.setItem(TOLD, JSON.stringify(load(key)));
     forget(key);
-  }
+  } else if (hasEnded(payment)) toldWithCard = key;
   showOutbox();
   if (isRefused && isFinal) throw error;
   if (hasEnded(payment)) return payment;
@@ -218,6 +254,10 @@ async function followOutcome() {
   show(byId("outcome"), describe(payment));
 }
 
+/** Only an operator may. @param {string | undefined} id @returns {Promise<Api.Approval | undefined>} */
+const readApproval = async (id) =>
+  customer() ? undefined : call(`/v1/approvals/${id}`).catch(() => undefined);
+
 /** @param {Entry} entry */
 async function lookUp(entry) {
   const [{ key }, askedAt] = [entry, Date.now()];
@@ -225,13 +265,17 @@ async function lookUp(entry) {
     update(key, { payment: await read(entry) });
   } catch (error) {
     const refusal = explain(error);
-    if (error instanceof Awaiting) return update(key, { refusal, awaitsApproval: true });
-    if (
-      error instanceof Rejected ||
-      (entry.awaitsApproval && error instanceof Refused && error.status === 404)
-    ) {
-      const unapproved = error instanceof Rejected ? "rejected" : "lapsed";
-      return update(key, { refusal, awaitsApproval: false, unapproved });
+    const approval = (error instanceof Refused && error.approval) || entry.approval;
+    if (error instanceof Awaiting) {
+      const request = entry.request ?? (await readApproval(approval));
+      return update(key, { refusal, awaitsApproval: true, approval, request });
+    }
+    if (error instanceof Rejected || (approval && error instanceof Refused && error.status === 404)) {
+      const [unapproved, request] = /** @type {const} */ ([
+        error instanceof Rejected ? "rejected" : "lapsed",
+        await readApproval(approval),
+      ]);
+      return update(key, { refusal, awaitsApproval: false, unapproved, approval, request });
     }
     const isLate = askedAt - (load(key)?.sentAt ?? askedAt) > IN_TRANSIT_MS;
     update(key, { isLost: isLate && error instanceof Refused && error.status === 404 });
@@ -244,14 +288,29 @@ export async function followOutbox(id) {
   const own = customer();
   if (own) adopt(own);
   await Promise.all([followOutcome(), ...entries().filter(mayChange).map(lookUp)]);
+  const told = toldWithCard && load(toldWithCard)?.payment;
+  if (toldWithCard) show(byId("outcome"), told && describe(told));
   showOutbox();
 }
 
 /** @param {Entry} entry */
-function news({ key, order, payment, refusal, awaitsApproval, unapproved, isLost, trouble }) {
+function news({ key, order, payment, refusal, awaitsApproval, unapproved, request, isLost, trouble }) {
   if (payment) return describe(payment);
-  if (awaitsApproval) return el("span.warn", `It will be paid once it is approved: ${refusal}.`);
-  if (unapproved === "rejected") return el("span.bad", "It was rejected, and nothing has been paid.");
+  const [deadline, by] = [request && when(request.expires_at), request?.decided_by];
+  if (awaitsApproval)
+    return el(
+      "span.warn",
+      "It will be paid once it is approved",
+      deadline && `, if that is before ${deadline}`,
+      `: ${refusal}.`,
+    );
+  if (unapproved === "rejected")
+    return el("span.bad", "It was rejected", by && ` by ${by}`, ", and nothing has been paid.");
+  if (request?.state === "expired")
+    return el(
+      "span.bad",
+      `It expired at ${deadline} without approval, and nothing has been paid. Get a new quote to try again.`,
+    );
   if (unapproved)
     return el("span.bad", "It no longer waits for approval, and the node has no record of paying it.");
   if (refusal) return el("span.bad", `It was refused, and nothing has been paid: ${refusal}.`);
@@ -277,6 +336,7 @@ function entryCard(entry) {
       `From ${account}`,
       order && [` in ${order.from} to `, el("code", order.to), " ", el("bdi.note", order.memo)],
     ),
+    !order && entry.request && el("p.memo", entry.request.summary),
     el("p", "Key ", el("code", key)),
     el("p", news(entry)),
     isUnknown && !!node && !!entry.order && button("Send again", "resend"),
@@ -304,7 +364,8 @@ onPress(byId("outbox"), {
     showOutbox();
     const error = await answered;
     // The node has found no payment under the key, and would refuse one that is still in transit in the same way.
-    if (error instanceof Awaiting) update(key, { refusal: explain(error), awaitsApproval: true });
+    if (error instanceof Awaiting)
+      update(key, { refusal: explain(error), awaitsApproval: true, approval: error.approval });
     if (error instanceof Refused && (error.earlier || error.reason === "quote_expired")) {
       update(key, { refusal: explain(error) });
     }
@@ -314,11 +375,11 @@ onPress(byId("outbox"), {
     const entry = load(key);
     if (entry) await lookUp(entry);
     const latest = load(key);
-    if (latest?.isLost && !latest.payment) forget(key);
+    if (latest?.isLost && !latest.payment) dismiss(key);
     showOutbox();
   },
   dismiss(key) {
-    forget(key);
+    dismiss(key);
     showOutbox();
   },
 });

@@ -245,6 +245,7 @@ function summary({ name, address, balances, frozen, closed }) {
     balance: "0.00",
     overdrawn: "0.00",
     reserved: "0.00",
+    overdue: "0.00",
     held: "0.00",
   };
   const tiles = (balances.length > 0 ? balances : [none]).map(
@@ -258,6 +259,7 @@ function summary({ name, address, balances, frozen, closed }) {
               "span",
               money(reserved),
               " reserved",
+              Number(it.overdue) > 0 && el("span.warn", ", of which ", money(it.overdue), " is overdue"),
               heldParts(it).flatMap(([amount, what]) => [", and ", money(amount), ` more ${what}`]),
             ),
           ),

@@ -1,11 +1,12 @@
 // Each peer's and each lane's exposure against its bound, and the operator's controls over them.
 
 import { call, Refused } from "./client.js";
-import { ask, askToEdit } from "./dialog.js";
 import { aimedSubjects, button, byId, el, onPress, show, table } from "./dom.js";
+import { askToChange } from "./editing.js";
 import { assetOf, figure, money, moneyIn, sum, toUnits, total } from "./format.js";
 import { exposureBar, laneLabel, lanesByUrgency, NAMES, shareOf } from "./lanes.js";
 import { peerLabel, readPeers } from "./names.js";
+import { askToToggle } from "./stops.js";
 
 /** @typedef {import("./dom.js").Child} Child */
 /** @typedef {{ peer: Api.Peer, lane: Api.Lane }} Row */
@@ -44,6 +45,9 @@ function rankOf(lanes, read) {
 /** @type {Reading} */
 const exposureOf = (lane) => lane.exposure;
 
+/** @type {Reading} */
+const overdueOf = (lane) => lane.overdue.value;
+
 /** Exact in each currency, since no price is exact. @param {Api.Peer} peer @param {Reading} read */
 function totalOf(peer, read) {
   const byAsset = [...Map.groupBy(peer.lanes, ({ method }) => assetOf(method))];
@@ -64,10 +68,10 @@ const totalColumn = (head, read) => [
   ({ peer }) => rankOf(peer.lanes, read),
 ];
 
-/** @param {string} head @param {Reading} read @returns {Column<Row>} */
-const laneColumn = (head, read) => [
+/** @param {string} head @param {Reading} read @param {import("./dom.js").Tone} [tone] Of any amount but zero. @returns {Column<Row>} */
+const laneColumn = (head, read, tone) => [
   `>${head}`,
-  ({ lane }) => money(read(lane)),
+  ({ lane }) => el(tone && Number(read(lane)) > 0 ? `span.${tone}` : "span", money(read(lane))),
   ({ lane }) => rankOf([lane], read),
 ];
 
@@ -135,6 +139,7 @@ const showTotals = sortedTable(
     [">Lanes", ({ peer }) => peer.lanes.length, ({ peer }) => peer.lanes.length],
     totalColumn("Exposure", exposureOf),
     totalColumn("Bound", (lane) => lane.bound),
+    totalColumn("Overdue", overdueOf),
     totalColumn("Lost", (lane) => lane.loss),
     [">", freezeButton],
   ],
@@ -150,11 +155,8 @@ const showLanes = sortedTable(
     ["~Of its bound", ({ lane }) => exposureBar(lane), ({ lane }) => shareOf(lane)],
     laneColumn("Exposure", exposureOf),
     laneColumn("Bound", (lane) => lane.bound),
-    [
-      ">Lost",
-      ({ lane }) => el(Number(lane.loss) > 0 ? "span.bad" : "span", money(lane.loss)),
-      ({ lane }) => rankOf([lane], (it) => it.loss),
-    ],
+    laneColumn("Overdue", overdueOf, "warn"),
+    laneColumn("Lost", (lane) => lane.loss, "bad"),
     laneColumn("Sent", (lane) => lane.counters.owed),
     laneColumn("Received", (lane) => lane.counters.earned),
     [">In flight", (row) => figure(inFlight(row)), inFlight],
@@ -200,14 +202,17 @@ export async function showPeers(status) {
 
 /** @param {string} name */
 function freeze(name) {
-  const peer = known.peers.find((peer) => peer.name === name);
-  if (!peer) return;
-  const [verb, text] = peer.frozen
-    ? ["Unfreeze", "New packets and top-ups with this peer go on."]
-    : ["Freeze", "No new packet or top-up goes to or from this peer. What is in flight still ends."];
-  ask({ title: `${verb} peer ${name}`, text, verb }, () =>
-    call(`/v1/peers/${name}/freeze`, { frozen: !peer.frozen }, "PUT"),
-  );
+  /** @param {Api.Peer[]} peers */
+  const frozenAt = (peers) => peers.find((peer) => peer.name === name)?.frozen_at;
+  askToToggle({
+    subject: `peer ${name}`,
+    path: `/v1/peers/${name}/freeze`,
+    field: "frozen",
+    orderedAt: frozenAt(known.peers),
+    read: async () => frozenAt(await readPeers()),
+    order: ["Freeze", "No new packet or top-up goes to or from this peer. What is in flight still ends."],
+    lift: ["Unfreeze", "New packets and top-ups with this peer go on."],
+  });
 }
 
 /** @param {string} nameAndMethod */
@@ -216,9 +221,10 @@ function changeLimits(nameAndMethod) {
   /** @param {Api.Peer[]} peers */
   const limitsIn = (peers) =>
     peers.find((peer) => peer.name === name)?.lanes.find((lane) => lane.method === method)?.limits;
-  const limits = limitsIn(known.peers);
-  if (!limits) return;
-  const fields = [
+  const seen = limitsIn(known.peers);
+  if (!seen) return;
+  /** @param {typeof seen} limits */
+  const fieldsOf = (limits) => [
     { name: "hold", label: "Hold limit: the most that is prepaid", value: limits.hold },
     { name: "cap", label: "Cap: the most in flight to the peer", value: limits.cap },
     {
@@ -235,18 +241,24 @@ function changeLimits(nameAndMethod) {
     if (!latest) throw new Refused(404, "the lane has been closed");
     return latest;
   }
-  askToEdit(
-    { title: `Limits of ${name} in ${method}`, text, verb: "Save", fields },
+  askToChange({
+    seen,
     read,
-    (was, edits, query) => {
+    questionOf: (it) => ({
+      title: `Limits of ${name} in ${method}`,
+      text,
+      verb: "Save",
+      fields: fieldsOf(it),
+    }),
+    write(was, edits, query) {
       const entry = { ...was, ...edits };
       return call(
-        `/v1/peers/${name}/lanes/${method}${query}`,
+        `/v1/peers/${name}/lanes/${method}?${query}`,
         { ...entry, cap_in: entry.cap_in || undefined },
         "PUT",
       );
     },
-  );
+  });
 }
 
 filter.addEventListener("input", () => byId("lanes").hasChildNodes() && draw());

@@ -1,24 +1,10 @@
 // How a quote is shown, whether its price may move or is firm.
 
-import { badge, el, facts, table, tile } from "./dom.js";
+import { el, facts, table, tile } from "./dom.js";
 import { payeeOf } from "./entries.js";
 import { assetOf, inFull, methodOf, money, moneyIn, percent, sixDigits, when } from "./format.js";
-import { nameOf, payee } from "./names.js";
+import { nameOf, payee, verdictOf } from "./names.js";
 import { customer } from "./session.js";
-
-/** @type {Record<string, [import("./dom.js").Tone, string]>} */
-const RESULTS = {
-  match: ["good", "the name matches"],
-  close: ["warn", "the name is close"],
-  none: ["bad", "no such payee"],
-  unknown: ["warn", "not confirmed"],
-};
-
-/** @param {Api.Check} check */
-function verdict({ result, name }) {
-  const [tone, words] = RESULTS[result];
-  return el("div", badge(words, tone), name && [" On record: ", el("bdi", name)]);
-}
 
 /** @param {Api.NewPayment} order @param {Api.Quote} quote */
 function caveat({ mode }, { cover_ppm: cover, covered }) {
@@ -42,7 +28,7 @@ export function quoteView(name, order, quote) {
     facts([
       ["From", `${name} in ${from}`],
       ["To", [payee(to), el("div", el("code.note", to))]],
-      ["Payee", check && [payeeOf(order.payee), verdict(check)]],
+      ["Payee", check && [payeeOf(order.payee), verdictOf(check)]],
       ["You pay", inFull(amount, from)],
       ["Fee, included", Number(fee) > 0 ? moneyIn(fee, from) : "none"],
       ["Rate", [`1 ${sold} = ${sixDigits(Number(rate))} ${bought}`, inverse]],

@@ -34,6 +34,12 @@ export const token = () => session?.token;
 /** The account whose own token is signed in. An operator has none. */
 export const customer = () => session?.account;
 
+/** The node's name for an operator's token, such as `ann` or `(admin)`. It is empty for a customer. */
+export let caller = "";
+
+/** @param {string} name */
+export const noteCaller = (name) => void (caller = name);
+
 /** Until the server has taken the token, nothing that the browser has stored may be shown. */
 export const isAccepted = () => !!session && !!sessionStorage.getItem(ACCEPTED);
 

@@ -1,8 +1,8 @@
 // How long the node's money lasts, what to move, and the demand that it has turned away.
 
 import { call } from "./client.js";
-import { askToEdit } from "./dialog.js";
 import { badge, button, byId, card, el, onPress, show, table } from "./dom.js";
+import { askToChange } from "./editing.js";
 import { exact, figure, money, moneyIn, signed, when } from "./format.js";
 
 const ROWS = 10;
@@ -87,21 +87,27 @@ function changeBand(method) {
     // The node gives zero for a least that was left out.
     return { min: max && Number(min) === 0 ? "" : min, max, notice_s };
   }
-  const { min, max } = asTyped(bandIn(known));
   const text =
     "You are warned when the funds leave it, with the amount that brings them back to its middle. Leave both empty for no band.";
-  const fields = [
-    { name: "min", label: "Least", value: min, isOptional: true },
-    { name: "max", label: "Most", value: max, isOptional: true },
-  ];
-  const read = async () => bandIn((await call("/v1/treasury")).methods);
-  askToEdit({ title: `Band of ${method}`, text, verb: "Save", fields }, read, (was, edits, query) => {
-    const { notice_s, ...band } = { ...asTyped(was), ...edits };
-    const edges = Object.entries(band).filter(([, amount]) => amount);
-    const path = `/v1/bands/${method}${query}`;
-    return edges.length > 0
-      ? call(path, { notice_s, ...Object.fromEntries(edges) }, "PUT")
-      : call(path, {}, "DELETE");
+  askToChange({
+    seen: bandIn(known),
+    read: async () => bandIn((await call("/v1/treasury")).methods),
+    questionOf(band) {
+      const { min, max } = asTyped(band);
+      const fields = [
+        { name: "min", label: "Least", value: min, isOptional: true },
+        { name: "max", label: "Most", value: max, isOptional: true },
+      ];
+      return { title: `Band of ${method}`, text, verb: "Save", fields };
+    },
+    write(was, edits, query) {
+      const { notice_s, ...band } = { ...asTyped(was), ...edits };
+      const edges = Object.entries(band).filter(([, amount]) => amount);
+      const path = `/v1/bands/${method}?${query}`;
+      return edges.length > 0
+        ? call(path, { notice_s, ...Object.fromEntries(edges) }, "PUT")
+        : call(path, {}, "DELETE");
+    },
   });
 }
 

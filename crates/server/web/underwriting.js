@@ -1,8 +1,8 @@
 // The operator's budgets for firm quotes and returns, and the returns that have yet to come.
 
-import { call, Refused } from "./client.js";
-import { ask, askToEdit } from "./dialog.js";
+import { call } from "./client.js";
 import { button, byId, card, el, onPress, show, table } from "./dom.js";
+import { askToChange } from "./editing.js";
 import { inFull, money, moneyIn, percent, when } from "./format.js";
 import { payee, readNames } from "./names.js";
 import { RECOURSE } from "./recourse.js";
@@ -72,27 +72,32 @@ export async function showUnderwriting(methods) {
 
 onPress(byId("underwriting"), {
   set(method) {
-    const { amount = "" } = budgetIn(method) ?? {};
-    const text =
-      "It is set aside from your equity, and is the most that firm quotes and returns can cost you.";
-    const fields = [{ name: "amount", label: "Budget", value: amount }];
-    askToEdit(
-      { title: `Budget in ${method}`, text, verb: "Save", fields },
-      async () => {
-        const it = await readBudget(method);
-        return it && { amount: it.amount, cover_ppm: it.cover_ppm, margin_ppm: it.margin_ppm };
-      },
-      (was, edits, query) => call(`/v1/budgets/${method}${query}`, { ...was, ...edits }, "PUT"),
-    );
-  },
-  renew(method) {
-    const lost = budgetIn(method)?.lost ?? "0.00";
-    const text = `The loss of ${inFull(lost, method)} is forgotten, so all of the budget can be lost again.`;
-    ask({ title: `Renew the budget in ${method}`, text, verb: "Renew", isUnrepeatable: true }, async () => {
-      if ((await readBudget(method))?.lost !== lost)
-        throw new Refused(409, "the loss has changed since this opened");
-      await call(`/v1/budgets/${method}/renew`, {});
+    /** @param {Api.Budget | undefined} it */
+    const termsOf = (it) => it && { amount: it.amount, cover_ppm: it.cover_ppm, margin_ppm: it.margin_ppm };
+    askToChange({
+      seen: termsOf(budgetIn(method)),
+      read: async () => termsOf(await readBudget(method)),
+      questionOf: (terms) => ({
+        title: `Budget in ${method}`,
+        text: "It is set aside from your equity, and is the most that firm quotes and returns can cost you.",
+        verb: "Save",
+        fields: [{ name: "amount", label: "Budget", value: terms?.amount ?? "" }],
+      }),
+      write: (was, edits, query) => call(`/v1/budgets/${method}?${query}`, { ...was, ...edits }, "PUT"),
     });
   },
+  renew: (method) =>
+    askToChange({
+      seen: budgetIn(method)?.lost ?? "0.00",
+      read: async () => (await readBudget(method))?.lost ?? "0.00",
+      questionOf: (lost) => ({
+        title: `Renew the budget in ${method}`,
+        text: `The loss of ${inFull(lost, method)} is forgotten, so all of the budget can be lost again.`,
+        verb: "Renew",
+        isUnrepeatable: true,
+      }),
+      describe: (lost) => `The loss is now ${inFull(lost, method)}.`,
+      write: (_was, _edits, query) => call(`/v1/budgets/${method}/renew?${query}`, {}),
+    }),
   accept: (id) => awaited.filter((it) => it.id === id).forEach(RECOURSE.accept),
 });

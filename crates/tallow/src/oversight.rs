@@ -28,6 +28,11 @@ pub trait Overseer {
     async fn has_revoked(&mut self, _name: Name) -> anyhow::Result<Option<bool>> {
         Ok(None)
     }
+
+    /// What the receiver of a payment that waits says of its payee's name, if it has one.
+    async fn check_payee(&mut self, _approval: Name) -> Option<String> {
+        None
+    }
 }
 
 macro_rules! ask {
@@ -198,7 +203,9 @@ fn by_asset(sums: Vec<Sum>) -> anyhow::Result<BTreeMap<Name, Total>> {
 impl Approvals {
     pub async fn run(self, mut at: impl Overseer, format: &Format) -> anyhow::Result<()> {
         if let Some(id) = self.id.filter(|id| !is_file(*id)) {
-            return format.show(&*ask!(at, Request::Approval(id) => Approval), describe);
+            format.show(&*ask!(at, Request::Approval(id) => Approval), describe)?;
+            at.check_payee(id).await.into_iter().for_each(remark);
+            return Ok(());
         }
         let mut all = ask!(at, Request::Overview { after: None, file: self.id } => Overview);
         if self.ended {
@@ -268,7 +275,8 @@ fn describe(approval: &Approval) -> String {
         row!["Asked", format!("by {} at {}", asker(approval), timestamp(approval.at))],
         row!["Request", approval.summary],
     ];
-    columns(head.into_iter().chain(approval.details.iter().map(|line| row!["", line])))
+    let expiry = approval.ended_at.is_none().then(|| row!["Expires", timestamp(approval.expires_at)]);
+    columns(head.into_iter().chain(approval.details.iter().map(|line| row!["", line])).chain(expiry))
 }
 
 fn describe_all(approvals: &[Approval]) -> String {

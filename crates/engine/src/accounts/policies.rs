@@ -2,6 +2,7 @@
 
 use tallow_journal::{Context, Urgency};
 use tallow_money::Name;
+use tallow_wire::WallTime;
 
 use crate::business::{AccountPolicy, FeeSchedule, Policy};
 use crate::containers::snapshot::{OrdMap, snapshot};
@@ -31,6 +32,24 @@ impl Policies {
 
     pub(crate) fn is_screened(&self, account: Name) -> bool {
         self.0.get(&account).is_some_and(|policy| policy.screened)
+    }
+
+    pub(crate) fn frozen_at(&self, account: Name) -> Option<WallTime> {
+        self.0.get(&account).filter(|policy| policy.frozen).map(|policy| policy.frozen_at)
+    }
+
+    pub(crate) fn screened_at(&self, account: Name) -> Option<WallTime> {
+        self.0.get(&account).filter(|policy| policy.screened).map(|policy| policy.screened_at)
+    }
+
+    pub(crate) fn set_frozen(&mut self, cx: &mut Context<'_>, account: Name, frozen: bool) {
+        let at = if frozen { cx.now.wall } else { WallTime(0) };
+        self.amend(cx, account, |policy| (policy.frozen, policy.frozen_at) = (frozen, at));
+    }
+
+    pub(crate) fn set_screened(&mut self, cx: &mut Context<'_>, account: Name, screened: bool) {
+        let at = if screened { cx.now.wall } else { WallTime(0) };
+        self.amend(cx, account, |policy| (policy.screened, policy.screened_at) = (screened, at));
     }
 
     pub(crate) fn pays_out(&self, account: Name) -> bool {

@@ -2,6 +2,7 @@
 //! config or of an account's terms lifts a freeze.
 
 use serde::{Deserialize, Serialize};
+use tallow_wire::WallTime;
 use utoipa::ToSchema;
 
 use super::FeeSchedule;
@@ -10,6 +11,9 @@ use super::FeeSchedule;
 pub(crate) struct Policy {
     pub frozen: bool,
     pub screened: bool,
+    /// When each of those was last ordered, or else zero.
+    pub frozen_at: WallTime,
+    pub screened_at: WallTime,
     pub pays_out: bool,
     pub holder: Option<String>,
     pub fee: Option<Box<FeeSchedule>>,

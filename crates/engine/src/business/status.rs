@@ -65,6 +65,9 @@ pub struct Disbursement {
     pub note: String,
     /// The key under which it was taken.
     pub key: Option<String>,
+    /// The name of the token that took it, or `(admin)`, or `(account)` for the account's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub taken_by: Option<String>,
     /// It cannot be taken or cancelled until the operator has released it.
     pub screened: bool,
     /// The operator has released it, so only its account can return it.
@@ -134,6 +137,7 @@ impl Disbursement {
             at,
             note: String::new(),
             key: None,
+            taken_by: None,
             screened,
             released: false,
         }

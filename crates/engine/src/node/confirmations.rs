@@ -66,6 +66,7 @@ impl Node {
             Request::Freeze { frozen, .. } | Request::Business(Business::Freeze { frozen, .. }) => *frozen,
             Request::Business(Business::Screen { screened, .. }) => *screened,
             Request::Change(_)
+            | Request::SetRelay { .. }
             | Request::Changes { .. }
             | Request::ResetTokens(_)
             | Request::Business(

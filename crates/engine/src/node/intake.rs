@@ -10,6 +10,7 @@ use tallow_wire::TokenHash;
 use super::Node;
 use crate::business::{Remit, Request as Business};
 use crate::payments::TryKey;
+use crate::settings::Change;
 use crate::store::entry_key;
 use crate::types::failure::Failure;
 use crate::types::history::{Payment, PaymentState, Payout, own_account};
@@ -109,6 +110,9 @@ impl Node {
             Request::Provided(proviso, request) => {
                 self.check_proviso(cx, caller, proviso, &request)?;
                 return self.take_in(cx, ticket, caller, *request);
+            }
+            Request::SetRelay { node, may_relay } => {
+                request = Request::Change(Change::Relays(self.settings.relays.with(node, may_relay)));
             }
             Request::PayPrepared { ref order, .. } => {
                 if let Some(token) = order.token {
@@ -261,13 +265,8 @@ impl Node {
                     "a file with other rows has been run under this key meanwhile, so this row was not sent";
                 may_pass.then_some(()).ok_or_else(|| Refusal::Invalid(cause.into()))
             }
-            Proviso::Entry(was) => {
-                (self.settings.counterpart(&was) == *was).then_some(()).ok_or(Refusal::Changed)
-            }
-            Proviso::Budget(method, was) => {
-                let terms = self.accounts.budgets.get(method).map(|it| it.terms);
-                (terms.as_ref() == was.as_deref()).then_some(()).ok_or(Refusal::Changed)
-            }
+            Proviso::Seen(seen) => self.check_seen(cx, &seen, request),
+            Proviso::Taker { key, overrides } => self.check_taker(cx, caller, (key, overrides), request),
             Proviso::DrawnToken => {
                 self.oversight.expire(cx);
                 let asked = request.clone().without_token();

@@ -9,6 +9,7 @@ mod removed;
 mod retired;
 mod rules;
 mod seed;
+mod seen;
 mod terms;
 
 use std::borrow::Cow;
@@ -16,13 +17,14 @@ use std::collections::BTreeMap;
 
 use tallow_journal::{Context, Urgency};
 use tallow_money::{Method, Name, Total};
-use tallow_wire::{Endpoint, PublicKey};
+use tallow_wire::{Endpoint, PublicKey, WallTime};
 
 pub(crate) use self::apply::Applications;
 pub(crate) use self::learned::RouteOrigins;
 use self::past::Past;
 pub(crate) use self::removed::RemovedPeers;
 pub(crate) use self::seed::Unstarted;
+pub(super) use self::seen::taker_name;
 use crate::accounts::Cause;
 use crate::books::{Lane, LaneId};
 use crate::node::Node;
@@ -276,14 +278,14 @@ impl Node {
     }
 
     fn freeze_key(&mut self, cx: &mut Context<'_>, key: PublicKey, frozen: bool) {
-        Record::Frozen(key, frozen).append(cx, Urgency::Now);
-        self.set_frozen(key, frozen);
+        Record::Frozen(key, frozen, cx.now.wall).append(cx, Urgency::Now);
+        self.set_frozen(key, frozen, cx.now.wall);
         self.announcer.reconsider(cx.now.time);
     }
 
-    pub(super) fn set_frozen(&mut self, peer: PublicKey, frozen: bool) {
+    pub(super) fn set_frozen(&mut self, peer: PublicKey, frozen: bool, at: WallTime) {
         let link = self.links.find_or_add(peer);
-        self.links[link].frozen = frozen;
+        (self.links[link].frozen, self.links[link].frozen_at) = (frozen, at);
         for &(_, lane) in &self.links[link].lanes {
             self.books[lane].frozen = frozen;
             self.books.touch(lane);

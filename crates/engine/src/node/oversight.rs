@@ -12,7 +12,7 @@ use tallow_wire::WallTime;
 
 pub(super) use self::rows::Turns;
 use super::Node;
-use crate::business::{Action, Tokens};
+use crate::business::{Action, Remit, Tokens};
 use crate::store::{Memo, Record, entry_key};
 use crate::types::history::{Activity, own_account};
 use crate::types::payee::StreamDetails;
@@ -53,6 +53,12 @@ impl Keeper for InJournal {
     fn key_of(request: &[u8]) -> Option<(String, EntryKey)> {
         Request::from_stored(request).key().map(|(key, row)| (key.into(), row))
     }
+
+    /// A quote that is not firm counts as of the time of asking.
+    fn deadline_of(request: &[u8]) -> Option<WallTime> {
+        let request = Request::from_stored(request);
+        request.order()?.quote.as_ref().filter(|quote| quote.is_firm).map(|quote| quote.expires_at)
+    }
 }
 
 impl Node {
@@ -85,7 +91,12 @@ impl Node {
             request => {
                 let pass = self.judge(cx, caller, &request)?;
                 self.payments.allowance = pass.spent_at(cx.now.wall).map(Box::new);
-                let reply = self.serve(cx, ticket, request);
+                let reply = match request {
+                    Request::Remit(account, request) => {
+                        self.on_remit(cx, ticket, (Some(caller), account), request)
+                    }
+                    request => self.serve(cx, ticket, request),
+                };
                 self.payments.allowance = None;
                 let reply = reply?;
                 if !matches!(reply, Some(Reply::Unresolved(_))) {
@@ -146,6 +157,22 @@ impl Node {
             self.note_applied(cx, digest, if is_as_compared { self.versions.current } else { compared });
         }
         Ok(None)
+    }
+
+    /// Asks the receiver now, since the asker may have made no check, or gone on after a failed one.
+    pub(super) fn check_waiting(
+        &mut self,
+        cx: &mut Context<'_>,
+        ticket: Ticket,
+        id: Name,
+    ) -> Result<Option<Reply>, Refusal> {
+        let request = self.oversight.request(id).map(|it| Request::from_stored(it.request));
+        let order = request.as_ref().and_then(Request::order).filter(|it| it.payee.is_some());
+        let Some((order, &to)) = order.and_then(|it| Some((it, it.to.address()?))) else {
+            return Ok(Some(Reply::Done));
+        };
+        let check = Remit::Check { from: order.from, to, payee: order.payee.as_deref().cloned() };
+        self.on_remit(cx, ticket, (None, order.account), check)
     }
 
     /// What waits under this id, with when it was asked for.

@@ -81,7 +81,7 @@ impl Node {
             Record::Versions(versions) => self.versions = versions,
             Record::ApiTokens(tokens) => self.api_tokens = Some(tokens),
             Record::Filed(change) => self.unstarted.replay_filed(change.into_owned()),
-            Record::Frozen(peer, frozen) => self.set_frozen(peer, frozen),
+            Record::Frozen(peer, frozen, at) => self.set_frozen(peer, frozen, at),
             Record::Announced(sequence, profile, marks) => {
                 self.announcer.marks = marks;
                 self.announcer.last = Some((sequence, profile.into_owned()))
@@ -132,7 +132,10 @@ impl Node {
         write(Record::Versions(self.versions));
         self.api_tokens.map(Record::ApiTokens).into_iter().for_each(&mut write);
         for link in self.links.iter() {
-            link.frozen.then_some(Record::Frozen(link.key, true)).into_iter().for_each(&mut write);
+            link.frozen
+                .then_some(Record::Frozen(link.key, true, link.frozen_at))
+                .into_iter()
+                .for_each(&mut write);
             link.replies.iter().map(|kept| Record::Kept(link.key, kept)).for_each(&mut write);
         }
         if let Some((sequence, profile)) = &self.announcer.last {

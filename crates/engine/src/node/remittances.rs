@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use tallow_journal::Context;
 use tallow_money::{Name, Total};
+use tallow_oversight::Caller;
 
 use super::Node;
+use super::operator::taker_name;
 use super::screening::{check_amount, stop_arrivals};
 use crate::business::{
     Disbursement, Id, Remit, RemittanceState, Review, ReviewState, SignedStatus, WayBack, check_name,
@@ -25,7 +27,7 @@ impl Node {
         &mut self,
         cx: &mut Context<'_>,
         ticket: Ticket,
-        account: Name,
+        (caller, account): (Option<Caller>, Name),
         request: Remit,
     ) -> Result<Option<Reply>, Refusal> {
         let shown = |review: Review| Some(Reply::Review(review.into()));
@@ -66,7 +68,7 @@ impl Node {
                 Ok(Some(Reply::Reviews(self.accounts.reviews.page_to_pay_out(account, after, limit))))
             }
             Remit::Take { id, key, amount } => {
-                let answer = self.take(cx, (account, id), key.clone(), amount).map(shown);
+                let answer = self.take(cx, (account, id), (caller, key.clone()), amount).map(shown);
                 self.note_if_repeat(cx, ticket, (account, id), Some(key), answer)
             }
             Remit::PaidOut { id, reference } => {
@@ -122,7 +124,7 @@ impl Node {
         &mut self,
         cx: &mut Context<'_>,
         (account, id): (Name, Id),
-        key: String,
+        (caller, key): (Option<Caller>, String),
         amount: Option<Total>,
     ) -> Result<Review, Refusal> {
         check_key(&key)?;
@@ -161,7 +163,8 @@ impl Node {
         }
         stop_arrivals(cx, &mut review)?;
         payout.advance(RemittanceState::Taken, String::new(), cx.now.wall);
-        review.payout = Some(Disbursement { key: Some(key), ..payout }.into());
+        review.payout =
+            Some(Disbursement { key: Some(key), taken_by: Some(taker_name(caller)), ..payout }.into());
         self.accounts.reviews.amend(cx, &review);
         Ok(review)
     }

@@ -180,6 +180,7 @@ impl Node {
             id: link.node,
             up: link.conn().is_some(),
             frozen: link.frozen,
+            frozen_at: link.frozen.then_some(link.frozen_at),
             answer_times: link.answer_times.clone(),
             lanes: link
                 .lanes
@@ -206,7 +207,9 @@ impl Node {
             address,
             closed,
             frozen,
+            frozen_at: self.accounts.policies.frozen_at(name),
             screened: self.accounts.policies.is_screened(name),
+            screened_at: self.accounts.policies.screened_at(name),
             pays_out: self.accounts.policies.pays_out(name),
             holder: self.accounts.policies.holder(name).map(String::from),
             balances,

@@ -18,6 +18,18 @@ pub struct Relays {
 }
 
 impl Relays {
+    pub fn with(&self, node: NodeId, may_relay: bool) -> Self {
+        let mut amended = self.clone();
+        if may_relay {
+            amended.never.remove(&node);
+            amended.only.iter_mut().for_each(|only| _ = only.insert(node));
+        } else {
+            amended.never.insert(node);
+            amended.only.iter_mut().for_each(|only| _ = only.remove(&node));
+        }
+        amended
+    }
+
     pub fn allows(&self, node: NodeId) -> bool {
         !self.never.contains(&node) && self.only.as_ref().is_none_or(|only| only.contains(&node))
     }

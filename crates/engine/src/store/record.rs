@@ -105,7 +105,7 @@ pub(crate) enum Record<'a> {
     ApiTokens(ApiTokens),
     /// Only up to version 3, which kept a copy of the settings file: a change to that.
     Filed(Cow<'a, Change>),
-    Frozen(PublicKey, bool),
+    Frozen(PublicKey, bool, WallTime),
     /// With the marks that the announcement had.
     Announced(u64, Cow<'a, Profile>, u8),
     Prices(prices::Record),

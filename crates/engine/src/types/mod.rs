@@ -18,6 +18,7 @@ mod personal;
 pub mod phases;
 pub mod refusal;
 pub mod request;
+pub mod seen;
 pub mod statement;
 pub mod upstream;
 pub mod view;

@@ -17,7 +17,7 @@ pub enum Refusal {
     NotFound(String),
     #[error("the key {0:?} was already used for a different request")]
     KeyReused(String),
-    #[error("it has changed since it was read")]
+    #[error("{}", tallow_oversight::Refusal::Changed)]
     Changed,
     #[error("the account has {available} {method} available, and needs {needed}")]
     Insufficient { method: Method, available: Total, needed: Total },
@@ -95,12 +95,13 @@ impl Refusal {
 
 impl From<tallow_oversight::Refusal> for Refusal {
     fn from(refusal: tallow_oversight::Refusal) -> Self {
-        use tallow_oversight::Refusal::{Forbidden, Invalid, KeyReused, NotFound, Rejected, Waits};
+        use tallow_oversight::Refusal::{Changed, Forbidden, Invalid, KeyReused, NotFound, Rejected, Waits};
         match refusal {
             Invalid(cause) => Self::Invalid(cause),
             NotFound(cause) => Self::NotFound(cause),
             Forbidden(cause) => Self::Forbidden(cause),
             KeyReused(key) => Self::KeyReused(key),
+            Changed => Self::Changed,
             Waits(id) => Self::Waits(id),
             Rejected(id) => Self::Rejected(id),
         }

@@ -12,6 +12,7 @@ use tallow_oversight::Caller;
 use tallow_wire::{NodeId, PublicKey, TokenHash, WallTime};
 use utoipa::ToSchema;
 
+use super::seen::Seen;
 use crate::books::UnpaidPacket;
 use crate::business::{self, BalanceSheet, Invoice, QuoteId, Tariff, Tokens};
 use crate::frame::BundleId;
@@ -85,10 +86,14 @@ pub enum Proviso {
     Edition(Name, Edition),
     /// The API drew the token that the request sets, and the same request does not wait with another.
     DrawnToken,
-    /// This entry of the settings is still as its caller read it.
-    Entry(Box<Change>),
-    /// The same for a budget.
-    Budget(Method, Option<Box<business::BudgetTerms>>),
+    /// What the request changes is still as its caller saw it.
+    Seen(Box<Seen>),
+    /// The remittance that it returns was taken by its caller, if by anybody, unless it `overrides` that.
+    Taker {
+        /// The key of its caller's take.
+        key: Option<String>,
+        overrides: bool,
+    },
 }
 
 /// One content of a file of payments.
@@ -155,6 +160,14 @@ pub enum Request {
     },
     /// Approves a [`Request::PayUrl`] whose approval has answered [`Reply::Unresolved`]. Only within [`Request::By`].
     ApproveResolved(tallow_oversight::Request, Box<StreamDetails>),
+    /// Bars or allows one relay, and leaves the others as they are by then.
+    SetRelay {
+        node: tallow_wire::NodeId,
+        may_relay: bool,
+    },
+    /// Checks the payee of the payment that waits as this approval. Answers [`Reply::Check`], or [`Reply::Done`] for any
+    /// other request.
+    CheckWaiting(Name),
     /// A page of them, which may be empty though more follow. Answers [`Reply::WaitingPayments`].
     WaitingPayments {
         account: Name,
@@ -399,7 +412,7 @@ pub enum Reply {
     Peers(Vec<PeerView>),
     Nodes(NodePage),
     Prices(Box<PricesView>),
-    Account(AccountView),
+    Account(Box<AccountView>),
     Accounts(Vec<AccountView>),
     Settings(Box<Settings>),
     Terms(Box<Account>),

@@ -220,6 +220,9 @@ pub struct PeerView {
     pub id: NodeId,
     pub up: bool,
     pub frozen: bool,
+    /// When the freeze was last ordered, or 0 if an earlier release did that. Give it as `was` to lift it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub frozen_at: Option<tallow_wire::WallTime>,
     pub lanes: Vec<LaneView>,
     /// How long bundles were out with it. Only the metrics show it.
     #[serde(skip)]
@@ -266,9 +269,15 @@ pub struct AccountView {
     pub closed: bool,
     /// Nothing leaves it until the operator says so.
     pub frozen: bool,
+    /// When the freeze was last ordered, or 0 if an earlier release did that. Give it as `was` to lift it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub frozen_at: Option<tallow_wire::WallTime>,
     /// What arrives is held until the operator releases or returns it.
     #[serde(default)]
     pub screened: bool,
+    /// When the screening was last ordered, or 0 if an earlier release did that. Give it as `was` to lift it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub screened_at: Option<tallow_wire::WallTime>,
     /// What arrives waits until the account has paid it out, or returned it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub pays_out: bool,

@@ -72,6 +72,12 @@ pub enum Request {
         from: Option<Date>,
     },
     Close(Date),
+    /// As [`Self::SetName`], unless the member's name is no longer what it `was`.
+    Rename {
+        key: PublicKey,
+        name: Name,
+        was: Option<Name>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +196,9 @@ impl Hub {
             Request::Members { after } => Reply::Members(self.members(after)),
             Request::Member(name) => Reply::Member(self.member_named(name)?),
             Request::SetName(key, name) => Reply::Member(self.set_name(cx, key, name)?),
+            Request::Rename { .. } => {
+                return Err(Refusal::Forbidden("that takes an operator's token".into()));
+            }
             Request::NoteReference(reference) => {
                 references::note(cx, &reference);
                 Reply::Done

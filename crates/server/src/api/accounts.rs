@@ -174,7 +174,7 @@ async fn accounts(
 /// An account's address and balances
 #[utoipa::path(get, path = "/v1/accounts/{account}", responses((status = OK, body = AccountView)))]
 async fn account(viewer: Viewer, State(api): Shared) -> Result<Json<AccountView>, ApiError> {
-    Ok(Json(ask!(api, Request::Account(viewer.name) => Account)))
+    Ok(Json(*ask!(api, Request::Account(viewer.name) => Account)))
 }
 
 /// Open an account, or change its terms or token

@@ -3,6 +3,7 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use tallow_engine::business::Check;
 use tallow_money::Name;
 use tallow_oversight::{Approval, Overview, Policy, Reply, Request};
 use utoipa::{IntoParams, ToSchema};
@@ -18,6 +19,7 @@ pub fn routes() -> Routes {
         .routes(routes!(policy, set_policy, end_policy))
         .routes(routes!(approvals))
         .routes(routes!(approval))
+        .routes(routes!(check_waiting_payee))
         .routes(routes!(approve))
         .routes(routes!(reject))
 }
@@ -109,6 +111,19 @@ async fn approvals(
 #[utoipa::path(get, path = "/v1/approvals/{id}", responses((status = OK, body = Approval)))]
 async fn approval(_: Operator, State(api): Shared, Path(id): Path<Name>) -> Result<Json<Approval>, ApiError> {
     Ok(Json(*oversee!(api, Request::Approval(id) => Approval)))
+}
+
+/// Ask the receiver of a payment that waits whether its payee's name is the one on record
+///
+/// It answers within 3 s, and with `null` for any other request.
+#[utoipa::path(get, path = "/v1/approvals/{id}/check", responses((status = OK, body = Option<Check>)))]
+async fn check_waiting_payee(
+    _: Operator,
+    State(api): Shared,
+    Path(id): Path<Name>,
+) -> Result<Json<Option<Check>>, ApiError> {
+    let reply = api.ask(tallow_engine::Request::CheckWaiting(id)).await?;
+    Ok(Json(if let tallow_engine::Reply::Check(check) = reply { Some(check) } else { None }))
 }
 
 /// Approve another's request, which is carried out at once. A repeat does nothing more

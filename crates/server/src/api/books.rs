@@ -4,14 +4,14 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{BalanceSheet, FeeSchedule, IncomeStatement, Request};
-use tallow_engine::{CreditView, PayoutView};
+use tallow_engine::{CreditView, PayoutView, Seen, Stop};
 use tallow_money::{Method, Name, Total};
 use tallow_wire::{PublicKey, WallTime};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::Operator;
-use super::extract::{Json, KeyHeader, Path, Query};
+use super::extract::{Json, KeyHeader, Path, Query, Was};
 use super::history::period;
 use super::{ApiError, Freeze, Routes, Shared, ask};
 
@@ -89,14 +89,16 @@ async fn withdraw_capital(
 }
 
 /// Stop all money from leaving an account, or let it go on
-#[utoipa::path(put, path = "/v1/accounts/{account}/freeze", request_body = Freeze, responses((status = NO_CONTENT)))]
+#[utoipa::path(put, path = "/v1/accounts/{account}/freeze", params(Was), request_body = Freeze, responses((status = NO_CONTENT)))]
 async fn freeze_account(
     _: Operator,
     State(api): Shared,
     Path(account): Path<Name>,
+    Query(was): Query<Was>,
     Json(Freeze { frozen }): Json<Freeze>,
 ) -> Result<StatusCode, ApiError> {
-    api.order(Request::Freeze { account, frozen }.into()).await
+    let seen = |at| Seen::Stop(Stop::AccountFrozen(account), at);
+    api.order(was.guard(Request::Freeze { account, frozen }, seen)?).await
 }
 
 /// Charge an account for each of its later payments

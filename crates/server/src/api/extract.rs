@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tallow_engine::{self as engine, Change, Proviso};
+use tallow_engine::{self as engine, Change, Proviso, Seen};
 use utoipa::IntoParams;
 
 use super::{ApiError, Cause};
@@ -111,27 +111,32 @@ impl KeyHeader {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct Was {
-    /// The entry as it was read, in JSON, or `null` for none. If it has changed, the request is refused with `changed`.
-    was: Option<String>,
+    /// What this changes, as it was read, in JSON, or `null` for none. If it is now neither that nor what is asked for,
+    /// the request is refused with `changed`. A freeze or a screening is never refused so.
+    pub was: Option<String>,
 }
 
 impl Was {
+    pub fn value<T: DeserializeOwned>(self) -> Result<Option<T>, ApiError> {
+        let parsed = self.was.as_deref().map(serde_json::from_str).transpose();
+        parsed.map_err(|error| ApiError::invalid(format!("was: {error}")))
+    }
+
     pub fn guard<T: DeserializeOwned>(
         self,
-        request: engine::Request,
-        proviso: impl FnOnce(Option<T>) -> Proviso,
+        request: impl Into<engine::Request>,
+        seen: impl FnOnce(T) -> Seen,
     ) -> Result<engine::Request, ApiError> {
-        let Some(text) = self.was else { return Ok(request) };
-        let was = serde_json::from_str(&text).map_err(|error| ApiError::invalid(format!("was: {error}")))?;
-        Ok(request.provided(proviso(was)))
+        let proviso = self.value()?.map(|was| Proviso::Seen(seen(was).into()));
+        Ok(proviso.into_iter().fold(request.into(), engine::Request::provided))
     }
 
     pub fn change<T: DeserializeOwned>(
         self,
-        entry: impl Fn(Option<T>) -> Change,
-        new: Option<T>,
+        entry: impl Fn(T) -> Change,
+        new: T,
     ) -> Result<engine::Request, ApiError> {
-        self.guard(engine::Request::Change(entry(new)), |was| Proviso::Entry(entry(was).into()))
+        self.guard(engine::Request::Change(entry(new)), |was| Seen::Setting(entry(was)))
     }
 }
 

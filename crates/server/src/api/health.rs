@@ -282,6 +282,7 @@ fn only_reads(request: &Request) -> bool {
             Request::Probe
                 | Request::Export
                 | Request::WaitingPayments { .. }
+                | Request::CheckWaiting(_)
                 | Request::Edition { rows: None, .. }
                 | Request::Remit(_, Remit::Check { .. } | Remit::List { .. })
                 | Request::FetchPrices

@@ -10,7 +10,7 @@ use axum::Router;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::routing::get;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tallow_ledger::Refusal;
 use tallow_ledger::office::{
     Date, Day, DayStatement, Member, MemberPage, Request, Withdrawal, WithdrawalPage,
@@ -25,11 +25,11 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::approvals::{After, oversee};
-use super::extract::{Json, Path, Query};
+use super::extract::{Json, Path, Query, Was};
 use super::hub_statement::DayPage;
 use super::pieces::{in_pieces, to_json};
-use super::{ApiError, Cause, bearer};
-use crate::{HubClient, HubError, office};
+use super::{ApiError, Cause, Vitals, bearer};
+use crate::{Handle, HubClient, HubError, office};
 
 const TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_CALLS: usize = 32;
@@ -39,14 +39,16 @@ type Answer<T> = Result<Json<T>, ApiError>;
 
 struct Hub {
     endpoint: Endpoint,
+    vitals: Handle<(), Vitals>,
     calls: Arc<Semaphore>,
 }
 
 /// A caller's way to the hub.
 struct Staff(Arc<Hub>, String);
 
-pub fn router(endpoint: Endpoint) -> Router {
+pub fn router(endpoint: Endpoint, vitals: Handle<(), Vitals>) -> Router {
     let (router, document) = OpenApiRouter::new()
+        .routes(routes!(status))
         .routes(routes!(members))
         .routes(routes!(member))
         .routes(routes!(set_name))
@@ -67,7 +69,7 @@ pub fn router(endpoint: Endpoint) -> Router {
     (router.route_layer(strict))
         .route("/v1/openapi.json", get(async move || in_pieces(document, || ())))
         .merge(crate::web::hub_console())
-        .with_state(Arc::new(Hub { endpoint, calls: Semaphore::new(MAX_CALLS).into() }))
+        .with_state(Arc::new(Hub { endpoint, vitals, calls: Semaphore::new(MAX_CALLS).into() }))
 }
 
 impl FromRequestParts<Arc<Hub>> for Staff {
@@ -157,6 +159,22 @@ struct Failure {
     came_back: bool,
 }
 
+#[derive(Serialize, ToSchema)]
+struct HubHealth {
+    /// In sentences.
+    problems: Vec<String>,
+}
+
+/// What is wrong with the hub, such as a mirror that is down
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = HubHealth)))]
+async fn status(staff: Staff) -> Answer<HubHealth> {
+    let vitals = staff.0.vitals.ask(()).await?;
+    // Such a hub can check no token, and `/ready` tells anybody as much.
+    vitals.check_ready()?;
+    staff.oversee(oversight::Request::Tokens).await?;
+    Ok(Json(HubHealth { problems: vitals.problems() }))
+}
+
 /// A page of members
 #[utoipa::path(get, path = "/v1/members", params(AfterKey), responses((status = OK, body = MemberPage)))]
 async fn members(staff: Staff, Query(AfterKey { after }): Query<AfterKey>) -> Answer<MemberPage> {
@@ -170,13 +188,16 @@ async fn member(staff: Staff, Path(name): Path<Name>) -> Answer<Member> {
 }
 
 /// Name a member
-#[utoipa::path(put, path = "/v1/members/{key}", request_body = Naming, responses((status = OK, body = Member)))]
+#[utoipa::path(put, path = "/v1/members/{key}", params(Was), request_body = Naming, responses((status = OK, body = Member)))]
 async fn set_name(
     staff: Staff,
     Path(key): Path<PublicKey>,
+    Query(was): Query<Was>,
     Json(Naming { name }): Json<Naming>,
 ) -> Answer<Member> {
-    staff.call(move |hub| office!(hub, Request::SetName(key, Some(name)) => Member)).await
+    let request =
+        was.value()?.map_or(Request::SetName(key, Some(name)), |was| Request::Rename { key, name, was });
+    staff.call(move |hub| office!(hub, request => Member)).await
 }
 
 /// A page of a member's signed statement for a day that is closed

@@ -24,8 +24,8 @@ use crate::handle::{Handle, Inbox};
 
 #[derive(Debug)]
 pub enum Vitals {
-    /// With the number of problems in its config.
-    Hub(Box<JournalStatus>, usize),
+    /// With the problems in its config.
+    Hub(Box<JournalStatus>, Vec<String>),
     Mirror(MirrorLoad),
 }
 
@@ -64,8 +64,8 @@ impl Monitor {
                 .route("/health", get(StatusCode::NO_CONTENT))
                 .route("/ready", get(ready))
                 .route("/metrics", get(metrics))
-                .with_state((process, TokenHash::of(token.as_str())))
-                .merge(hub.map(super::hub::router).unwrap_or_default());
+                .with_state((process.clone(), TokenHash::of(token.as_str())))
+                .merge(hub.map(|hub| super::hub::router(hub, process)).unwrap_or_default());
             let settings = watch::Sender::new(ApiSettings::load(ApiConfig::new(listen, token))?);
             match Listener::new(socket, settings.subscribe())?.serve(router).await {}
         })
@@ -73,6 +73,15 @@ impl Monitor {
 }
 
 impl Vitals {
+    pub(super) fn problems(&self) -> Vec<String> {
+        let Self::Hub(journal, of_config) = self else { return Vec::new() };
+        journal.problems().chain(of_config.iter().cloned()).collect()
+    }
+
+    pub(super) fn check_ready(&self) -> Result<(), ApiError> {
+        self.obstacle().map_or(Ok(()), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
+    }
+
     fn obstacle(&self) -> Option<String> {
         let Self::Hub(journal, _) = self else { return None };
         match &**journal {
@@ -86,8 +95,7 @@ impl Vitals {
 }
 
 async fn ready(State((process, _)): Shared) -> Result<StatusCode, ApiError> {
-    let obstacle = process.ask(()).await?.obstacle();
-    obstacle.map_or(Ok(StatusCode::NO_CONTENT), |cause| Err(ApiError::new(Cause::Unavailable, cause)))
+    process.ask(()).await?.check_ready().map(|()| StatusCode::NO_CONTENT)
 }
 
 async fn metrics(State((process, token)): Shared, headers: HeaderMap) -> Result<impl IntoResponse, ApiError> {
@@ -103,8 +111,8 @@ impl Collector for Vitals {
         out.one(Gauge, "ready", "Whether the process takes requests", flag(self.obstacle().is_none()))?;
         let load = match self {
             Self::Hub(status, problems) => {
-                super::metrics::problems(out, status.problems().count() + problems)?;
-                return journal(out, status).and_then(|()| config(out, status, *problems));
+                super::metrics::problems(out, self.problems().len())?;
+                return journal(out, status).and_then(|()| config(out, status, problems.len()));
             }
             Self::Mirror(load) => load,
         };

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{self, LostPayouts};
 use tallow_engine::prices::{Adjustment, MakerSettings, PricesView, Reading};
-use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request};
+use tallow_engine::{Change, Gateway, Limits, Peer, PeerView, Request, Seen, Stop};
 use tallow_journal::JournalStatus;
 use tallow_money::{Amount, Method, Name, Ppm, Total};
 use tallow_oversight::Role;
@@ -247,6 +247,7 @@ async fn close_lane(_: Operator, State(api): Shared, Path((peer, method)): Path<
 #[utoipa::path(
     put,
     path = "/v1/peers/{peer}/freeze",
+    params(Was),
     request_body = Freeze,
     responses((status = NO_CONTENT)),
 )]
@@ -254,9 +255,10 @@ async fn freeze(
     _: Operator,
     State(api): Shared,
     Path(peer): Path<Name>,
+    Query(was): Query<Was>,
     Json(Freeze { frozen }): Json<Freeze>,
 ) -> Done {
-    api.order(Request::Freeze { peer, frozen }).await
+    api.order(was.guard(Request::Freeze { peer, frozen }, |at| Seen::Stop(Stop::PeerFrozen(peer), at))?).await
 }
 
 /// Accept a loss on a lane, which restores its room
@@ -350,20 +352,26 @@ async fn remove_route(_: Operator, State(api): Shared, Path(prefix): Path<String
 }
 
 /// Limit what is prepaid in a method, over all its lanes
-#[utoipa::path(put, path = "/v1/capital/{method}", request_body = Capital, responses((status = NO_CONTENT)))]
+#[utoipa::path(put, path = "/v1/capital/{method}", params(Was), request_body = Capital, responses((status = NO_CONTENT)))]
 async fn set_capital(
     _: Operator,
     State(api): Shared,
     Path(method): Path<Method>,
+    Query(was): Query<Was>,
     Json(body): Json<Capital>,
 ) -> Done {
-    api.order(Request::Change(Change::Capital(method, Some(body.capital)))).await
+    api.order(was.change(|it| Change::Capital(method, it), Some(body.capital))?).await
 }
 
 /// Fund every lane of a method to its hold limit again
-#[utoipa::path(delete, path = "/v1/capital/{method}", responses((status = NO_CONTENT)))]
-async fn unset_capital(_: Operator, State(api): Shared, Path(method): Path<Method>) -> Done {
-    api.order(Request::Change(Change::Capital(method, None))).await
+#[utoipa::path(delete, path = "/v1/capital/{method}", params(Was), responses((status = NO_CONTENT)))]
+async fn unset_capital(
+    _: Operator,
+    State(api): Shared,
+    Path(method): Path<Method>,
+    Query(was): Query<Was>,
+) -> Done {
+    api.order(was.change(|it| Change::Capital(method, it), None)?).await
 }
 
 /// Set the fee for forwarding

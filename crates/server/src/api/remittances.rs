@@ -4,13 +4,13 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{self, Id, Remit, RemittanceState, Review, WayBack};
-use tallow_engine::{Address, Minimum, Payment, Request};
+use tallow_engine::{Address, Minimum, Payment, Proviso, Request, Seen};
 use tallow_money::{Name, Total};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::auth::{Operator, Viewer};
-use super::extract::{Json, KeyHeader, Path, Query};
+use super::extract::{Json, KeyHeader, Path, Query, Was};
 use super::paging::Paging;
 use super::payments::Wait;
 use super::{ApiError, Cause, ReviewPage, Routes, Shared, ask};
@@ -68,17 +68,25 @@ pub struct NotPaidOut {
     /// The `payout.state` that you saw. Unless that is `taken`, it is refused if anybody has taken it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub state: Option<RemittanceState>,
+    /// The key under which you took it. It tells apart clerks who share a token.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub taken_under: Option<String>,
+    /// Returns it though somebody else has taken it. That takes a token which also has the role `accounts`.
+    #[serde(default, rename = "override", skip_serializing_if = "std::ops::Not::not")]
+    pub overrides: bool,
 }
 
 /// Set the name that payers' checks of an account are held against
-#[utoipa::path(put, path = "/v1/accounts/{account}/holder", request_body = AccountHolder, responses((status = NO_CONTENT)))]
+#[utoipa::path(put, path = "/v1/accounts/{account}/holder", params(Was), request_body = AccountHolder, responses((status = NO_CONTENT)))]
 async fn set_holder(
     _: Operator,
     State(api): Shared,
     Path(account): Path<Name>,
+    Query(was): Query<Was>,
     Json(AccountHolder { holder }): Json<AccountHolder>,
 ) -> Result<StatusCode, ApiError> {
-    api.order(Request::Remit(account, Remit::SetHolder(holder))).await
+    let request = Request::Remit(account, Remit::SetHolder(holder));
+    api.order(was.guard(request, |it| Seen::Holder(account, it))?).await
 }
 
 /// Have what arrives for an account wait until the account has paid it out, or stop doing so
@@ -154,11 +162,12 @@ async fn returned(
     State(api): Shared,
     Path((account, id)): Path<(Name, Id)>,
     Query(Wait { wait_s }): Query<Wait>,
-    Json(NotPaidOut { reason, to, minimum, state: seen }): Json<NotPaidOut>,
+    Json(NotPaidOut { reason, to, minimum, state: seen, taken_under, overrides }): Json<NotPaidOut>,
 ) -> Result<Json<Review>, ApiError> {
     let way = WayBack { to, minimum: minimum.map(Minimum::Amount) };
     let wait = Wait { wait_s: wait_s.or(Some(0)) }.duration()?;
-    api.ask(Request::Remit(account, Remit::Return { id, reason, way, seen, wait })).await?;
+    let request = Request::Remit(account, Remit::Return { id, reason, way, seen, wait });
+    api.ask(request.provided(Proviso::Taker { key: taken_under, overrides })).await?;
     // It has been decided, so no answer from here on may say that nothing changed.
     let review = async { Ok(Json(*ask!(api, business::Request::Review { account, id }.into() => Review))) };
     review.await.map_err(|it: ApiError| ApiError::new(Cause::Unavailable, it.error))

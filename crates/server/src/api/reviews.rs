@@ -6,14 +6,14 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tallow_engine::business::{Id, Request, Review, WayBack};
-use tallow_engine::{Address, Minimum, Payment, PaymentState, Reply};
+use tallow_engine::{Address, Minimum, Payment, PaymentState, Reply, Seen, Stop};
 use tallow_money::{Name, Ppm, Total};
 use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::auth::{Operator, Viewer};
-use super::extract::{Json, Path, Query};
+use super::extract::{Json, Path, Query, Was};
 use super::paging::{Paging, cursor_text};
 use super::payments::Wait;
 use super::{ApiError, Cause, Routes, Shared, ask};
@@ -109,14 +109,16 @@ struct ReturningReview {
 }
 
 /// Hold what arrives for an account until it is released or returned, or stop doing so
-#[utoipa::path(put, path = "/v1/accounts/{account}/screening", request_body = Screening, responses((status = NO_CONTENT)))]
+#[utoipa::path(put, path = "/v1/accounts/{account}/screening", params(Was), request_body = Screening, responses((status = NO_CONTENT)))]
 async fn screen(
     _: Operator,
     State(api): Shared,
     Path(account): Path<Name>,
+    Query(was): Query<Was>,
     Json(Screening { screened }): Json<Screening>,
 ) -> Result<StatusCode, ApiError> {
-    api.order(Request::Screen { account, screened }.into()).await
+    let seen = |at| Seen::Stop(Stop::Screened(account), at);
+    api.order(was.guard(Request::Screen { account, screened }, seen)?).await
 }
 
 /// A page of all accounts' reviews that are held, or whose return has not arrived

@@ -127,8 +127,10 @@ pub async fn record(State(api): Shared, request: extract::Request, next: Next) -
     let Some(by) = is_recorded.then(|| Operator::recognise(&api, &parts)).flatten() else {
         return Ok(next.run(extract::Request::from_parts(parts, body)).await);
     };
-    let (id, request) = (random_bytes(), cut(format!("{} {}", parts.method, parts.uri)));
     let path = parts.uri.path().to_owned();
+    // Its `was` is a person's name.
+    let target = if path.ends_with("/holder") { path.clone() } else { parts.uri.to_string() };
+    let (id, request) = (random_bytes(), cut(format!("{} {target}", parts.method)));
     let note = |body, error| Request::Record { id, by, request: request.clone(), body, error }.into();
     let opened = match Operator::admit(&api, &parts) {
         Ok(_) => show(&path, body).await,

@@ -7,7 +7,7 @@ use tallow_engine::business::{
     Budget, BudgetTerms, Check, FirmOrder, FirmQuote, Fixed, PayeeDetails, Remit, Request, USUAL_COVER,
     USUAL_MARGIN,
 };
-use tallow_engine::{Payee, Payment, Proviso, Reply};
+use tallow_engine::{Payee, Payment, Reply, Seen};
 use tallow_money::{Method, Name, Ppm, Total};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -82,6 +82,8 @@ pub struct NewBudget {
 struct Accepting {
     /// The least that must come back in all, in the method that was paid from.
     minimum: Total,
+    /// The `return.minimum` that was read, in JSON. If that has changed, the request is refused with `changed`.
+    was: Option<String>,
 }
 
 /// Fix what a payment costs and what it delivers
@@ -169,9 +171,11 @@ async fn accept_less(
     _: Viewer,
     State(api): Shared,
     Path((account, key)): Path<(Name, String)>,
-    Query(Accepting { minimum }): Query<Accepting>,
+    Query(Accepting { minimum, was }): Query<Accepting>,
 ) -> Result<Json<Payment>, ApiError> {
-    Ok(Json(*ask!(api, Request::Accept { account, key, minimum }.into() => Payment)))
+    let request = Request::Accept { account, key: key.clone(), minimum };
+    let request = Was { was }.guard(request, |minimum| Seen::LeastBack { account, key, minimum })?;
+    Ok(Json(*ask!(api, request => Payment)))
 }
 
 /// A page of all accounts' payments whose money a receiver has yet to send back, in no particular order
@@ -208,16 +212,18 @@ async fn set_budget(
         cover_ppm: cover_ppm.unwrap_or(USUAL_COVER),
         margin_ppm: margin_ppm.unwrap_or(USUAL_MARGIN),
     };
-    let request = was.guard(Request::SetBudget(method, terms).into(), |was| Proviso::Budget(method, was))?;
+    let request = was.guard(Request::SetBudget(method, terms), |was| Seen::Budget(method, was))?;
     Ok(Json(ask!(api.ask_with_hub(request) => Budgets)[0]))
 }
 
 /// Forget what has been lost of a budget
-#[utoipa::path(post, path = "/v1/budgets/{method}/renew", responses((status = OK, body = Budget)))]
+#[utoipa::path(post, path = "/v1/budgets/{method}/renew", params(Was), responses((status = OK, body = Budget)))]
 async fn renew_budget(
     _: Operator,
     State(api): Shared,
     Path(method): Path<Method>,
+    Query(was): Query<Was>,
 ) -> Result<Json<Budget>, ApiError> {
-    Ok(Json(ask!(api.ask_with_hub(Request::RenewBudget(method).into()) => Budgets)[0]))
+    let request = was.guard(Request::RenewBudget(method), |lost| Seen::BudgetLoss(method, lost))?;
+    Ok(Json(ask!(api.ask_with_hub(request) => Budgets)[0]))
 }

@@ -202,7 +202,7 @@ fn serve_hub(
         let has_handed_over = process.machine().is_handing_over() && status.lag.is_zero();
         process.machine_mut().note_journal(status);
         monitor.answer(|| {
-            Vitals::Hub(process.machine().journal().clone().into(), operator.config_problems(&process).len())
+            Vitals::Hub(process.machine().journal().clone().into(), operator.config_problems(&process))
         });
         if has_handed_over {
             return Ok(Ending::HandedOver);

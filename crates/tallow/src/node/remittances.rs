@@ -43,6 +43,9 @@ pub enum RemittanceAction {
         /// It has been taken, and you know that nothing was handed over
         #[arg(long)]
         taken: bool,
+        /// The same, though another token took it. This needs the role `accounts` too
+        #[arg(long = "override")]
+        overrides: bool,
         /// For a plain payment that came with no return address
         #[arg(long, value_name = "ADDRESS")]
         to: Option<Address>,
@@ -66,9 +69,10 @@ impl RemittanceAction {
             Self::PaidOut { id, reference } => {
                 node.client.post(&path(id, "paid-out"), &PaidOut { reference }).await.map_err(explain)?
             }
-            Self::Return { id, reason, taken, to, min: minimum } => {
-                let state = Some(if taken { RemittanceState::Taken } else { RemittanceState::Waiting });
-                let asked = NotPaidOut { reason, to, minimum, state };
+            Self::Return { id, reason, taken, overrides, to, min: minimum } => {
+                let state =
+                    Some(if taken || overrides { RemittanceState::Taken } else { RemittanceState::Waiting });
+                let asked = NotPaidOut { reason, to, minimum, state, taken_under: None, overrides };
                 let review: Review = node
                     .client
                     .post(&format!("{}?wait_s=35", path(id, "returned")), &asked)

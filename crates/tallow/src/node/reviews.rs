@@ -130,7 +130,8 @@ fn state(review: &Review) -> String {
 }
 
 pub fn describe(review: &Review) -> String {
-    columns([
+    let taker = review.payout.as_ref().and_then(|it| Some(row!["Taken by", it.taken_by.as_ref()?]));
+    let rows = [
         row![if review.payout.is_some() { "Remittance" } else { "Review" }, review.id],
         row!["State", state(review)],
         row!["Time", timestamp(review.at)],
@@ -140,7 +141,8 @@ pub fn describe(review: &Review) -> String {
         row!["Payee", or_dash(review.payee.as_ref())],
         row!["Return address", or_dash(review.return_address.as_ref())],
         row!["Memo", review.memo],
-    ])
+    ];
+    columns(rows.into_iter().chain(taker))
 }
 
 fn sender(review: &Review) -> String {

@@ -50,6 +50,11 @@ impl Overseer for &Node {
         self.client.put(&format!("/v1/tokens/{name}"), &terms).await.map_err(explain)
     }
 
+    async fn check_payee(&mut self, approval: Name) -> Option<String> {
+        let check: Option<_> = self.client.get(&format!("/v1/approvals/{approval}/check")).await.ok()?;
+        Some(super::payee::line(Some(&check?)).trim_start().into())
+    }
+
     async fn ask(&mut self, request: Request) -> anyhow::Result<Reply> {
         let (client, done) = (&self.client, |()| Reply::Done);
         let reply = match request {

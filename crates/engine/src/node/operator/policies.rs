@@ -64,7 +64,7 @@ impl Node {
             self.freeze_account(cx, account, frozen);
         }
         if screened != old.screened {
-            self.accounts.policies.amend(cx, account, |policy| policy.screened = screened);
+            self.accounts.policies.set_screened(cx, account, screened);
         }
         self.accounts
             .policies
@@ -75,7 +75,7 @@ impl Node {
         if !frozen {
             self.payments.finish_stopping(cx, account);
         }
-        self.accounts.policies.amend(cx, account, |policy| policy.frozen = frozen);
+        self.accounts.policies.set_frozen(cx, account, frozen);
         if frozen {
             self.payments.stop_all(cx, account, ACCOUNT_FROZEN);
         }

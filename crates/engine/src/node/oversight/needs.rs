@@ -8,7 +8,7 @@ use tallow_journal::Context;
 use tallow_money::{Method, Name, Total};
 use tallow_oversight::Role::{self, Accounts, Payments, Treasury};
 use tallow_oversight::{KeyState, Meaning, Need, Purse, Roles, Row, Who};
-use tallow_wire::PublicKey;
+use tallow_wire::{PublicKey, WallTime};
 
 use super::changes::{SETTERS, differences};
 use crate::business::{self, BudgetTerms, FeeSchedule, Id, LostPayouts, Remit, Review, ReviewState, WayBack};
@@ -21,6 +21,7 @@ use crate::types::address::Address;
 use crate::types::history::{Activity, Payout, Receipt, own_account};
 use crate::types::payee::Payee;
 use crate::types::request::{Doubt, Minimum, Order, Refusal, Reply, Request, check_key};
+use crate::types::seen::Stop;
 
 impl Node {
     /// A request that is plainly wrong is refused here, so that nobody is asked to approve it.
@@ -52,8 +53,9 @@ impl Node {
             | Request::Settings
             | Request::Bookmarks(_)
             | Request::Routes => Need::NOTHING,
-            // The first five are taken apart before they get here.
+            // The first six are taken apart before they get here.
             Request::Defaulted(_)
+            | Request::SetRelay { .. }
             | Request::Provided(..)
             | Request::ApproveResolved(..)
             | Request::Oversight(_)
@@ -88,6 +90,10 @@ impl Node {
                 None,
                 pays_due.then(|| "a bill gets exactly what it lacks when this is approved".into()),
             )?,
+            // It may show the name on record.
+            Request::CheckWaiting(_) => {
+                Need::one(Who::AnyOf(Roles::of(&[Role::Approver, Payments, Role::Personal])))
+            }
             Request::Edition { rows: Some(_), .. } => Need::one(Payments),
             Request::Payout { account, key, method, amount, to, memo } => {
                 self.paying_out(cx, Payments, (*account, key), (*method, *amount), (*to, *memo))?
@@ -159,12 +165,15 @@ impl Node {
             Request::Export => Need::one(SETTERS),
             Request::Freeze { frozen: true, .. } => Need::ANYBODY,
             Request::Freeze { peer, frozen: false } => {
-                let key = self.peer(*peer)?.key;
+                let (key, at) = (self.peer(*peer)?.key, self.ordered_at(Stop::PeerFrozen(*peer)));
                 Need::two(
                     Treasury,
-                    Meaning::with(format!("Unfreeze the peer {peer}"), [format!("key: {key}")]),
+                    Meaning::with(
+                        format!("Unfreeze the peer {peer}"),
+                        [format!("key: {key}")].into_iter().chain(describe_stop(at)),
+                    ),
                 )
-                .unless(!self.links.iter().any(|link| link.key == key && link.frozen))
+                .unless(at.is_none())
             }
             Request::Feed(_) => Need::one(Who::Feeder),
             Request::Adjust(adjustment) => match adjustment {
@@ -231,12 +240,10 @@ impl Node {
 
             Request::Freeze { frozen: true, .. } | Request::Screen { screened: true, .. } => Need::ANYBODY,
             Request::Freeze { account, frozen: false } => {
-                Need::two(Accounts, format!("Unfreeze the account {account}"))
-                    .unless(!self.accounts.policies.is_frozen(account))
+                self.lifting(Stop::AccountFrozen(account), format!("Unfreeze the account {account}"))
             }
             Request::Screen { account, screened: false } => {
-                Need::two(Accounts, format!("Stop screening the account {account}"))
-                    .unless(!self.accounts.policies.is_screened(account))
+                self.lifting(Stop::Screened(account), format!("Stop screening the account {account}"))
             }
             Request::SetAccount { account, ref terms, keep } => {
                 let terms = self.terms_keeping(account, terms.clone(), keep);
@@ -354,6 +361,11 @@ impl Node {
         })
     }
 
+    fn lifting(&self, stop: Stop, summary: String) -> Need {
+        let at = self.ordered_at(stop);
+        Need::two(Accounts, Meaning::with(summary, describe_stop(at))).unless(at.is_none())
+    }
+
     fn paying(
         &mut self,
         cx: &mut Context<'_>,
@@ -467,6 +479,12 @@ impl Node {
         }
         Ok(is_repeat)
     }
+}
+
+/// With this in its words, a request to lift a stop goes stale if that is ordered again.
+fn describe_stop(ordered_at: Option<WallTime>) -> Option<String> {
+    let at = ordered_at.filter(|at| *at > WallTime(0))?;
+    Some(format!("it lifts the order of {}", jiff::Timestamp::from_millisecond(at.0.cast_signed()).ok()?))
 }
 
 fn is_known(cx: &mut Context<'_>, kind: &str, account: Name, key: &str) -> bool {

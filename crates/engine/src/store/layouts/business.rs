@@ -19,6 +19,10 @@ layout!(
         pays_out: bool,
         #[since(4, None)]
         holder: Option<String>,
+        #[since(6, WallTime(0))]
+        frozen_at: WallTime,
+        #[since(6, WallTime(0))]
+        screened_at: WallTime,
     }
 );
 layout!(

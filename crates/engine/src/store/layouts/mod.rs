@@ -68,7 +68,7 @@ layout!(enum<'a> Record<'a> {
     8 => Filed(change: Cow<'a, Change>),
     75 => Versions(versions: Versions),
     76 => ApiTokens(tokens: ApiTokens),
-    9 => Frozen(peer: PublicKey, frozen: bool),
+    9 => Frozen(peer: PublicKey, frozen: bool, #[since(6, WallTime(0))] at: WallTime),
     // Version 3 had a flag here, which has the byte of the first mark.
     10 => Announced(sequence: u64, profile: Cow<'a, Profile>, #[since(3, 0)] marks: u8),
     11 => Prices(record: crate::prices::Record),

@@ -26,6 +26,8 @@ layout!(
         screened: bool,
         #[since(5, false)]
         released: bool,
+        #[since(6, None)]
+        taken_by: Option<String>,
     }
 );
 

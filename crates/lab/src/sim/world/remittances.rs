@@ -9,7 +9,7 @@ use futures_util::future::{try_join_all, try_join4};
 use tallow_engine::business::{
     CheckResult, Id, PayeeDetails, Remit, RemittanceState, Request as Business, SignedStatus, WayBack,
 };
-use tallow_engine::{Mode, Order, Payment, PaymentState, Reply, Request};
+use tallow_engine::{Mode, Order, Payment, PaymentState, Proviso, Refusal, Reply, Request};
 use tallow_money::{Signed, Total};
 
 use super::desk::reply;
@@ -148,7 +148,18 @@ impl Remittance<'_> {
         ];
         decisions.rotate_left(stage.within(0..2));
         let [(state, decision), (_, opposite)] = decisions;
-        stage.must(node, Request::Remit(account, decision)).await?;
+        let as_taker = |request, key: &str, overrides| {
+            Request::Remit(account, request).provided(Proviso::Taker { key: Some(key.into()), overrides })
+        };
+        if state == RemittanceState::Returned {
+            // An account's own token has no role, so its override is none.
+            let other = stage.insist(node, as_taker(decision.clone(), "another", true)).await?;
+            ensure!(
+                matches!(other, Err(Refusal::Forbidden(_))),
+                "another clerk's return of {id} got {other:?}"
+            );
+        }
+        stage.must(node, as_taker(decision, clerk, false)).await?;
         if stage.once_in(6) {
             stage.crash(stage.one_of(&[node, self.firm.from.0])).await;
         }
