@@ -42,7 +42,8 @@ build_old_releases() {
   for release in 6e2f396 4724764 0873548 7ee4699c 40d0345f; do
     [ ! -x "$releases/$release" ] || continue
     git archive --prefix=target/$release/ $release | tar -x
-    cargo build --quiet --locked --release --manifest-path target/$release/Cargo.toml -p tallow &&
+    # From its own folder, so that its own .cargo/config.toml applies.
+    env --chdir target/$release cargo build --quiet --locked --release -p tallow &&
       mv target/$release/target/release/tallow "$releases/$release" &
   done
   wait

@@ -1,5 +1,6 @@
 //! The `tallow` command.
 
+mod allocator;
 mod backup;
 mod config_edits;
 mod erase;
@@ -36,10 +37,6 @@ use tallow_server::{Direct, run_hub, run_mirror, run_node};
 use exit::Exit;
 use key::Key;
 use serve::Serve;
-
-/// The system allocator took a quarter of a busy node's logic thread.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[derive(Parser)]
 #[command(version, about, after_help = exit::HELP)]

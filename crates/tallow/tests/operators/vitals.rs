@@ -41,3 +41,11 @@ fn a_hub_and_a_mirror_serve_their_health_and_metrics() {
     assert!(get(hub, "/metrics", TOKEN).contains("tallow_mirror_up{"));
     assert!(get(mirror, "/metrics", TOKEN).contains("tallow_journals_connected 1.0"));
 }
+
+#[test]
+fn the_allocator_has_its_settings_whatever_built_it() {
+    let output = World::empty().output("alice", "env MALLOC_CONF=confirm_conf:true tallow --version", 0);
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(said.contains("global variable malloc_conf): \"background_thread:true,"), "{said}");
+    assert!(!said.contains("Invalid conf"), "{said}");
+}
