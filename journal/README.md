@@ -55,7 +55,8 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [The store is one place](the-store-is-one-place.md) | Why every copy keeps the archive, and what counts as proof from a store |
 | [Backups](backups.md) | Who stores, and what a restore holds back |
 | [Restores](restores.md) | What waits for the store, and what restored books may not do by themselves |
-| [Quick CI](quick-ci.md) | Stages side by side, and the order of the engine's imports |
+| [Quick CI](quick-ci.md) | Stages side by side, what fails on a busy machine, and the order of the engine's imports |
+| [The first build](first-build.md) | A profile that builds the demo in under half the time |
 | [Connections](connections.md) | Keeping one connection for each key when both ends dial |
 | [Strangers](strangers.md) | Keeping sockets and open files for members, when anyone can make a key |
 | [Commits](commits.md) | Which copies a commit waits for, and which kind of write it uses |

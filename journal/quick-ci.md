@@ -26,3 +26,34 @@ On a quiet machine, from a fresh clone and with the old releases' programs kept,
 
 39 of the engine's files imported each other in a circle, and the manual's order of the parts was wrong: `store` has the layouts of `prices` and `routes`, so it lies above them.
 `tests/layers/check.py` follows each import through re-exports to the file that defines it. A check by folder was no use, since the shared types of requests and views name a type from nearly every part.
+
+## From 34 minutes
+
+By release 0.5 a run from nothing took 2,017 s, in four waves: the builds, most tests, the broken rules, and the cases of load.
+
+| Change | Why |
+|---|---|
+| A network namespace for each case | Ranges of ports allowed 60 cases at a time, and two runs could not share a machine. SeaweedFS names a socket in `/tmp` by its port, so it has a `/tmp` of its own |
+| 60 cases on 12 cores, where 48 had 10 | 120 were proposed. But the longest case takes about 400 s and all take about 24,000, so over 60 gain nothing. They would only fill the cores, and a node on full cores says `busy` |
+| The broken rules join the other tests | Their simulations run niced on the computing cores. Their drills and scripts have two quiet cores |
+| A broken rule's sweep stops at its first catch | 14 sweeps of 400 seeds went on after it. The control still runs all |
+| A case of load takes the next free group of cores | Six fixed shares ended far apart. The groups are the same |
+| The linters' builds are at level 0 | Nothing that they build is run. At level 1 the program took 2,875 s of CPU, and at level 0 about 720 |
+| `target/ci/times.tsv` | Nobody knew where a run's time went |
+
+Compiled dependencies are not copied between the target folders. It would save about a minute of a run from nothing, and nothing of a later one. And a copy holds Tallow's own crates too, which Cargo could take for those of an old release with the same version.
+
+### What fails on a busy machine
+
+All 1,634 ordinary cases ran on release 0.5, 48 at a time on 8 cores, beside builds that kept the load near 100. They took 28,871 s, with 3,937 s of CPU, and four failed.
+
+| Case | Cause | Change |
+|---|---|---|
+| `old-rejection-waits-for-the-store` | It changed a policy just after it had put the store back | It waits until the node has found the store |
+| The three `mass-*-makes-fulfill-late*` | Each must place a flood before a packet expires. In one the starved node stood for 1.18 s, and lost 100 USD on an honest lane | They run alone, on four cores |
+
+`closings-crawl-after-outage` needs 1,800 payments to leave at once, and on a full machine 12 did, eight times of eight. A node allows such a burst only if its last reading of the cores showed time to spare, and a quiet node keeps a reading from its own start. The set-up now keeps the node turning until its cores are half idle. Niced builds count as busy too, so it cannot set up beside them.
+
+### The calendar
+
+With the clock 400 days ahead, the fixtures' tests failed in four ways. A remittance's cover lapses after a day, an approval after a week, a payroll then shows row by row, and an invoice expires after a month. The first would have failed CI two hours later. Run them once with a clock that is ahead after each new recording.
