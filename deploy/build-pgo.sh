@@ -14,6 +14,9 @@ tallow=$target/$host/dist/tallow
 counts=$target/pgo
 rm -rf "$counts"
 
+# With fat LTO, each of the two builds would spend ten minutes on one core.
+export CARGO_PROFILE_DIST_LTO=thin CARGO_PROFILE_DIST_CODEGEN_UNITS=8
+
 # Naming the target keeps the flags away from build scripts. A mapped file cannot hold profiles of values.
 build() {
     RUSTFLAGS="${RUSTFLAGS:-} -C llvm-args=-disable-vp $1" \

@@ -29,6 +29,23 @@ All delivered every payment but level 0, which failed 5 to 15% of them, and 73% 
 
 The chosen profile is the cheapest whose median stays near the release's. It is a profile of its own, `demo`, so the tests that time real processes keep their build.
 
+Its build took 1,019 s of CPU on the busy Xeon, or eight and a half minutes of two cores. There the demo delivered every payment on two cores, twice, with a p50 of 83 and 94 ms.
+
+## The guided build
+
+`deploy/build-pgo.sh` now also trains on light nodes with standbys, splits off cold blocks, uses thin LTO, and can install its program. Addresses stay random.
+
+The drill was `ten-thousand.toml` with 150 nodes in three groups, at `--rate 6000` for 20 s. The two programs ran side by side on five cores each of the EPYC, three times. All was delivered, with clean audits.
+
+| Build | Wall time, s | Its CPU, s | The mesh's CPU for a payment, µs |
+|---|---|---|---|
+| `dist`, on four cores | 843 | 1,622 | 6,277; 5,824; 5,857 |
+| Guided, on five cores | 822 | 3,358 | 5,208; 4,883; 4,962 |
+
+That is 15 to 17% less. **What each part gains alone is not known, nor what random addresses cost.** Those variants had fat LTO, and were stopped in their second build after 21 minutes. `-C relocation-model=static` alone does not build the crate `crc-fast`. With `+crt-static` too it gets past that. Repeat them with thin LTO.
+
+The allocator's settings moved from `.cargo/config.toml` to the symbol `malloc_conf`, so every way of installing has them. AWS-LC's jitter source can be turned off only by a variable, so an install from a git URL still pays 40 ms at each start.
+
 ## Not done
 
 Moving the simulator to a crate of its own, and putting the OpenAPI derives behind a feature. At level 0 the whole lab takes 36 s of CPU, and `utoipa` with its macros 16 s, so neither could save much.
