@@ -109,6 +109,7 @@ lint() {
   cargo fmt --all --check
   cargo fmt --manifest-path fuzz/Cargo.toml --check
   tests/layers/check.py
+  tests/layers/impls.py
   tests/broken-rules/run.py --check
   tests/docs/links.py
   shellcheck .ci/*

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Fails if a file of the engine imports from a part above its own, or if files of different parts form a circle.
 
-The order of the parts is that of the table in docs/internals/architecture.md.
+The order of the parts is that of the table in docs/internals/architecture.md. Nor may admission name a payment's types.
 """
 
 import re
@@ -13,6 +13,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 SOURCE = ROOT / "crates/engine/src"
 Module = tuple[str, ...]
+PAYMENT = re.compile(r"\b(?:Order|Payment|Payments|Progress|Sending)\b(?!\()")
 PATH = re.compile(r"\b(?:crate|super|self)(?=::)(?:::\w+)*(?:::\{[^;]*\}(?=;))?")
 
 
@@ -84,6 +85,8 @@ def main() -> int:
         for other in sorted(used):
             if here[0] != other[0] and rank.get(here[0], -1) >= rank.get(other[0], len(rank)):
                 faults.append(f"{'::'.join(here)} imports {'::'.join(other)}, which is not below it")
+        if here[0] == "admission" and (name := PAYMENT.search(code(FILES[here]))):
+            faults.append(f"{'::'.join(here)} names {name[0]}, but admission sees no payment")
     # A part's own files may know each other, so a circle counts only if it crosses into another part.
     for here, used in imports.items():
         for other in sorted(used):
