@@ -93,9 +93,8 @@ logic() {
     "cargo test --quiet --locked --workspace --doc"
 }
 large_models() { nextest 'binary_id(tallow-journal::model) & test(/swap|vouches/)' --run-ignored only; }
-# These only compute, so they give way to the tests that share their cores.
-broken_rules() { nice tests/broken-rules/run.py --clock simulated; }
-broken_postings() { nice tests/broken-rules/postings.py --clock simulated; }
+broken_rules() { tests/broken-rules/run.py --clock simulated; }
+broken_postings() { tests/broken-rules/postings.py --clock simulated; }
 broken_drills() { each "alone tests/broken-rules/"{run,postings}".py --clock real"; }
 
 # Runs a linter on the tracked files that match a pattern.

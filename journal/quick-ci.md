@@ -35,7 +35,7 @@ By release 0.5 a run from nothing took 2,017 s, in four waves: the builds, most 
 |---|---|
 | A network namespace for each case | Ranges of ports allowed 60 cases at a time, and two runs could not share a machine. SeaweedFS names a socket in `/tmp` by its port, so it has a `/tmp` of its own |
 | 60 cases on 12 cores, where 48 had 10 | 120 were proposed. But the longest case takes about 400 s and all take about 24,000, so over 60 gain nothing. They would only fill the cores, and a node on full cores says `busy` |
-| The broken rules join the other tests | Their simulations run niced on the computing cores. Their drills and scripts have two quiet cores |
+| The broken rules join the other tests | Their simulations follow the ordinary cases on those cores. Niced on the eight computing cores, they had not ended after 20 minutes, since the simulated cases alone take 4,000 s of CPU on a busy machine. Their drills and scripts have two quiet cores |
 | A broken rule's sweep stops at its first catch | 14 sweeps of 400 seeds went on after it. The control still runs all |
 | A case of load takes the next free group of cores | Six fixed shares ended far apart. The groups are the same |
 | The linters' builds are at level 0 | Nothing that they build is run. At level 1 the program took 2,875 s of CPU, and at level 0 about 720 |
@@ -51,6 +51,8 @@ All 1,634 ordinary cases ran on release 0.5, 48 at a time on 8 cores, beside bui
 |---|---|---|
 | `old-rejection-waits-for-the-store` | It changed a policy just after it had put the store back | It waits until the node has found the store |
 | The three `mass-*-makes-fulfill-late*` | Each must place a flood before a packet expires. In one the starved node stood for 1.18 s, and lost 100 USD on an honest lane | They run alone, on four cores |
+
+In a later run `many-lanes-slow-start` took 4.2 s for a start that may take 4, so it has cores of its own too.
 
 `closings-crawl-after-outage` needs 1,800 payments to leave at once, and on a full machine 12 did, eight times of eight. A node allows such a burst only if its last reading of the cores showed time to spare, and a quiet node keeps a reading from its own start. The set-up now keeps the node turning until its cores are half idle. Niced builds count as busy too, so it cannot set up beside them.
 

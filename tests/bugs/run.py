@@ -60,6 +60,7 @@ ALONE = {
     "peers/crashes-halve-a-lanes-room": "timed",
     "peers/false-marks-and-notices": "timed",
     "requests/refund-after-many-payments-by-hand-freezes-node": "timed",
+    "stress/many-lanes-slow-start": "timed",
 }
 # Each keeps a core busy for minutes, and times nothing real.
 SIMULATED = {
