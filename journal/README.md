@@ -13,6 +13,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [The witness](witness.md) | Following a flight across restarts, from the frames alone |
 | [Timing](timing.md) | How a drill finds where the time goes, and what that costs |
 | [Honest conditions](honest-conditions.md) | The globe, regions and stolen cores, and a delay that only the lab added |
+| [A stand-in for full size](stand-in.md) | The smallest run that rejects a design which lost among 3,000 nodes |
 | [Voters](voters.md) | One quorum rule, and three machines |
 | [Settings](settings.md) | One home for each setting and token |
 | [Approvals](approvals.md) | Where the rule for two people lives, and the ways round it |
