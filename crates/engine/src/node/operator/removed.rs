@@ -49,12 +49,10 @@ impl Node {
 
     /// Runs after the gate and funding have had their turns in the round.
     pub(in crate::node) fn forget_removed_peers(&mut self, cx: &mut Context<'_>) {
-        if self.removed.sweep_at.is_some_and(|at| at <= cx.now.time) {
-            let mut peers = std::mem::take(&mut self.removed.peers);
-            peers.retain(|peer, parting| !self.part_with(cx, *peer, parting));
-            let sweep_at = (!peers.is_empty()).then_some(cx.now.time + SWEEP_EVERY);
-            self.removed = RemovedPeers { peers, sweep_at };
-        }
+        let mut peers = std::mem::take(&mut self.removed.peers);
+        peers.retain(|peer, parting| !self.part_with(cx, *peer, parting));
+        let sweep_at = (!peers.is_empty()).then_some(cx.now.time + SWEEP_EVERY);
+        self.removed = RemovedPeers { peers, sweep_at };
     }
 
     /// Returns whether there is no more to do.

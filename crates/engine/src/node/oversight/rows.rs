@@ -35,7 +35,7 @@ impl Node {
     }
 
     pub(in crate::node) fn pay_approved_rows(&mut self, cx: &mut Context<'_>) {
-        let Some((_, file)) = self.next_turn().filter(|(at, _)| *at <= cx.now.time) else { return };
+        let Some((_, file)) = self.next_turn() else { return };
         let file = file.to_owned();
         let pause = self.pay_rows_of(cx, &file);
         self.file_turns.next = cx.now.time + PAUSE;
