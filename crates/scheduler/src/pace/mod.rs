@@ -115,25 +115,25 @@ impl Pace {
         }
     }
 
-    pub fn hear(&mut self, conn: Conn) {
+    pub(crate) fn hear(&mut self, conn: Conn) {
         self.hear_all(Heard::default().and(conn));
     }
 
-    pub fn hear_all(&mut self, heard: Heard) {
+    pub(crate) fn hear_all(&mut self, heard: Heard) {
         self.callers.hear(heard);
     }
 
-    pub fn begin_round(&mut self, now: Time) {
+    pub(crate) fn begin_round(&mut self, now: Time) {
         (self.began, self.committed_at) = (now, now);
     }
 
     /// Takes a number of frames or requests that this round has handled.
-    pub fn count_inputs(&mut self, inputs: usize) {
+    pub(crate) fn count_inputs(&mut self, inputs: usize) {
         self.inputs.add(inputs);
     }
 
     /// Whether to commit now, in the middle of a round. Ask after each batch of frames.
-    pub fn commits_early(&mut self, now: Time) -> bool {
+    pub(crate) fn commits_early(&mut self, now: Time) -> bool {
         let is_due = now >= self.committed_at + EARLY_COMMIT;
         if is_due {
             self.committed_at = now;
@@ -143,7 +143,7 @@ impl Pace {
 
     /// How long to leave input to gather, after a round that ended at `now`. A caller with a backlog has nothing
     /// to gain by that, and gives the `latest` time for its next round.
-    pub fn rest(
+    pub(crate) fn rest(
         &mut self,
         now: Time,
         latest: Option<Time>,
@@ -159,12 +159,12 @@ impl Pace {
         latest.map_or(pause, |latest| pause.min(latest.since(now)))
     }
 
-    pub fn shortage(&self) -> Shortage {
+    pub(crate) fn shortage(&self) -> Shortage {
         self.shortage
     }
 
     /// Takes by how much a rest overran.
-    pub fn woke_late(&mut self, by: Duration) {
+    pub(crate) fn woke_late(&mut self, by: Duration) {
         self.wait = (self.wait * (RECENT - 1) + by.min(LONGEST_SAMPLE)) / RECENT;
         self.paused_at = self.began;
     }

@@ -9,7 +9,6 @@ use std::vec;
 use rustc_hash::FxHashMap;
 use tallow_engine::{Engine, Node, Output, Refusal, Reply, Request, Status, Ticket};
 use tallow_journal::{JournalStatus, Process, Service};
-use tallow_scheduler::Intake;
 use tallow_wire::SecretKey;
 use tokio::sync::{mpsc, oneshot};
 
@@ -92,7 +91,6 @@ pub struct Dispatcher {
     requests: Inbox<Request, Answer>,
     /// Taken from `requests`, and left for the next round.
     backlog: vec::IntoIter<Letter<Request, Answer>>,
-    intake: Intake,
     journal: Inbox<(), JournalStatus>,
     status: Inbox<(), Option<Status>>,
     handover: Inbox<(), ()>,
@@ -139,13 +137,12 @@ impl Dispatcher {
             rounds,
             inline: inline.host(),
         };
-        let (backlog, intake, outputs, own, waiting) = Default::default();
+        let (backlog, outputs, own, waiting) = Default::default();
         let last_ticket = Ticket(0);
         (
             Self {
                 requests,
                 backlog,
-                intake,
                 journal,
                 status,
                 handover,
@@ -187,7 +184,7 @@ impl Dispatcher {
     }
 
     pub fn wants_round(&self, process: &Process<impl Engine>) -> bool {
-        (!self.own.is_empty() || self.backlog.len() > 0) && process.is_ready()
+        !self.own.is_empty() && process.is_ready()
     }
 
     fn answer_questions(&mut self, process: &mut Process<impl Engine>, driver: &mut Driver<'_>) {
@@ -202,17 +199,18 @@ impl Dispatcher {
     }
 
     pub fn take_in(&mut self, process: &mut Process<impl Engine>, driver: &mut Driver<'_>) {
-        process.machine_mut().set_shortage(driver.shortage());
+        process.machine_mut().set_shortage(driver.scheduler.shortage());
         self.inline.read();
         if driver.was_called() {
             self.answer_questions(process, driver);
         }
         let Ticket(before) = self.last_ticket;
-        process.call(&mut driver.io(), |engine, cx| {
+        let (mut io, scheduler) = driver.io_and_scheduler();
+        process.call(&mut io, |engine, cx| {
             self.signs.is_stalled.store(cx.journal.is_stalled(cx.now.time), Relaxed);
             let own = self.own.drain(..).map(|(request, waiter)| (request, Some(waiter)));
             let (began, intake) =
-                (Instant::now(), self.intake.allowance(cx.now.time, engine.node().has_backlog()));
+                (Instant::now(), scheduler.allowance(cx.now.time, engine.node().has_backlog()));
             let asked = std::iter::from_fn(|| {
                 // Filling up before the time is checked leaves no request in the inbox without a round to come.
                 if self.backlog.len() == 0 {
@@ -231,9 +229,9 @@ impl Dispatcher {
                 engine.request(cx, self.last_ticket, request);
             }
             self.signs.has_backlog.store(engine.node().has_backlog(), Relaxed);
-            self.intake.end(cx.now.time + began.elapsed(), self.backlog.len() > 0);
+            let taken = (self.last_ticket.0 - before) as usize;
+            scheduler.end_intake(cx.now.time + began.elapsed(), taken, self.backlog.len() > 0);
         });
-        driver.count_requests((self.last_ticket.0 - before) as usize);
     }
 
     pub fn hand_out(&mut self, process: &mut Process<impl Engine>) {

@@ -69,14 +69,14 @@ fn assert_commits_end_during_a_rest(mirrors: u8) {
             driver.receive(&mut process, None).unwrap();
             driver.finish(&mut process).unwrap();
         }
-        driver.rest_until = Some(driver.now().time + REST);
+        driver.scheduler.rest_until(driver.now().time + REST);
         // New work waits for the rest to end.
         driver.waker().wake();
         for _ in 0..20 {
             let appended = process.call(&mut driver.io(), |_, cx| cx.journal.append(Urgency::Now, b"paid"));
             driver.finish(&mut process).unwrap();
             while process.call(&mut driver.io(), |_, cx| cx.journal.committed()) < appended {
-                assert_eq!(driver.receive(&mut process, None).unwrap(), Round::Commit);
+                assert_eq!(driver.receive(&mut process, None).unwrap(), Step::End);
                 driver.finish(&mut process).unwrap();
             }
         }
