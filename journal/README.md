@@ -63,6 +63,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Commits](commits.md) | Which copies a commit waits for, and which kind of write it uses |
 | [Gateways](gateways.md) | Carrying a machine's commits to each mirror in one stream |
 | [Rounds](rounds.md) | What a payment waits for between commits, and spacing rounds by traffic and load |
+| [Riding timers](riding-timers.md) | An untested patch in which stamps, empty batches, captures and the third copy share other rounds |
 | [One scheduler](scheduler.md) | One order of a round for the server and the simulator, where the two differed, and the table of timers |
 | [Replication](replication.md) | Recovering from copies that disagree, without truncating a log |
 | [Damaged archives](damaged-archives.md) | Verifying, repairing and scrubbing archives, and a client's bytes that passed for a block |
