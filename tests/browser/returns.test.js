@@ -30,7 +30,11 @@ test("the payer of a returned invoice hears of it, and has her fee back", async 
 
 test("advice not to pay again reaches the page", async (t) => {
   const page = await open(t, browser, `${west.url}/console/#token=${west.token}`);
-  const failure = { code: "F00", advice: "Do not pay under a new key: it has been paid." };
+  const failure = {
+    code: "F00",
+    next_step: "do_not_pay",
+    advice: "Do not pay under a new key: it has been paid.",
+  };
   const payment = {
     ...(await amina.call("GET", "/payments/k")),
     state: "failed",
