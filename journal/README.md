@@ -75,7 +75,7 @@ those of the commit that recorded them. The current ones are in [Performance](..
 | [Clocks](clocks.md) | What a clock may decide, and what a wrong one can still do |
 | [Records of deliveries](delivery-records.md) | Journalling each packet that a client is given, and paying only against that |
 | [Cost of the fixes](cost-of-fixes.md) | Speed and memory against the second release |
-| [Changed checks](changed-checks.md), [second](changed-checks-2.md), [third](changed-checks-3.md), [fourth](changed-checks-4.md), [fifth](changed-checks-5.md), [sixth](changed-checks-6.md), [seventh](changed-checks-7.md), [eighth](changed-checks-8.md) and [ninth](changed-checks-9.md), [tenth](changed-checks-10.md), [eleventh](changed-checks-11.md), [twelfth](changed-checks-12.md), [thirteenth](changed-checks-13.md), [fourteenth](changed-checks-14.md), [fifteenth](changed-checks-15.md), [sixteenth](changed-checks-16.md), [seventeenth](changed-checks-17.md) readings | Each check that a fix changed, and a second reader's verdict on it |
+| [Changed checks](changed-checks.md), [second](changed-checks-2.md), [third](changed-checks-3.md), [fourth](changed-checks-4.md), [fifth](changed-checks-5.md), [sixth](changed-checks-6.md), [seventh](changed-checks-7.md), [eighth](changed-checks-8.md) and [ninth](changed-checks-9.md), [tenth](changed-checks-10.md), [eleventh](changed-checks-11.md), [twelfth](changed-checks-12.md), [thirteenth](changed-checks-13.md), [fourteenth](changed-checks-14.md), [fifteenth](changed-checks-15.md), [sixteenth](changed-checks-16.md), [seventeenth](changed-checks-17.md), [eighteenth](changed-checks-18.md) readings | Each check that a fix changed, and a second reader's verdict on it |
 | [A second record](record-check-2.md) | 46,631 requests under faults and restores, checked against the promises |
 | [A third record](record-check-3.md) | 99,776 requests, and seven bugs after restores |
 | [A fourth record](record-check-4.md) | 86,850 requests, and six bugs, none of which lost confirmed money |
