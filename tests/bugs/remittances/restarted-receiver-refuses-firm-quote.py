@@ -35,14 +35,18 @@ def case(net: Network) -> tuple[bool, str, str]:
         statuses.append(call(sender, "POST", "/v1/accounts/main/quotes", order)[0])
         return statuses[-1] != 429
 
+    def asks_until_linked() -> bool:
+        return is_answered() or bool(maker.peers()["receiver"]["up"])
+
     if not CONTROL:
         receiver.stop()
         need("the maker to miss it", lambda: not maker.peers()["receiver"]["up"])
         if "--down" in sys.argv:
-            is_answered()
+            for _ in range(20):
+                is_answered()
         nairobi.process.send_signal(signal.SIGSTOP)
-        receiver.start()
-        need("the maker to have it back", lambda: maker.peers()["receiver"]["up"])
+        receiver.launch()
+        need("the maker to have it back", asks_until_linked, 60)
     within(60, is_answered)
     return set(statuses) <= {200, 429} and statuses[-1] == 200, "429 until it is 200", f"{sorted(set(statuses))}"
 

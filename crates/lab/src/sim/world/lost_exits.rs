@@ -30,21 +30,23 @@ struct Charge {
     jumped: Duration,
     starts: u32,
     attempts: u32,
-    /// It has left the list since, or was refused after a try.
-    was_taken: bool,
+    gave_up: bool,
 }
 
 impl Charge {
-    /// Whether the node took the charge, and a fault since then outlasted the payment's timeout.
+    /// Whether the payment's timeout has passed with a try that a fault could spoil, or with no chance of one.
     fn has_run_out(&self, stage: &Stage, node: usize, payment: &Payment) -> bool {
         let process = Process::Node(node);
         // That count begins 10 s before the time that it is given.
         let had_fault = stage.starts(process) != self.starts
             || stage.faults_since(process, self.at + 10 * SECOND) > 0
             || stage.had_store_trouble(node, self.at);
-        let waited = stage.now() - self.at + (stage.jumped() - self.jumped);
-        let has_tried = self.was_taken || payment.attempts > self.attempts;
-        had_fault && has_tried && waited >= payment.order.timeout_s * SECOND
+        let has_tried = self.gave_up || payment.attempts > self.attempts;
+        let (timeout, jumped) = (payment.order.timeout_s * SECOND, stage.jumped() - self.jumped);
+        // While its store is down, a payment looks once a second.
+        let last_look = self.at + timeout.saturating_sub(jumped + SECOND);
+        let had_no_chance = jumped >= timeout || stage.had_store_trouble(node, last_look);
+        (had_fault && has_tried || had_no_chance) && stage.now() - self.at + jumped >= timeout
     }
 }
 
@@ -109,15 +111,14 @@ impl LostExit {
             let (at, jumped, starts) = (stage.now(), stage.jumped(), stage.starts(process));
             let id = before.order.decision_id();
             let answer = stage.insist(self.node, Request::Decide { id, ruling: CHARGE }).await?;
-            let was_taken = answer.is_err_and(|it| it.to_string().contains("could not be made again"));
-            anyhow::Ok(Charge { at, jumped, starts, attempts: before.attempts, was_taken })
+            let gave_up = answer.as_ref().is_err_and(has_given_up);
+            anyhow::Ok(Charge { at, jumped, starts, attempts: before.attempts, gave_up })
         };
         let mut charged = charge(&payment).await?;
         if self.receipt.is_some() {
             let look = async || {
                 let is_listed = undecided(stage, self.node).await?.iter().any(|it| it.order == payment.order);
                 let payment = stage.read_payment(self.node, customer(), &self.key).await?;
-                charged.was_taken |= !is_listed;
                 if is_listed {
                     ensure!(
                         charged.has_run_out(stage, self.node, &payment),
@@ -146,6 +147,10 @@ impl LostExit {
         stage.count("lost outside payments charged");
         Ok(())
     }
+}
+
+fn has_given_up(refusal: &impl ToString) -> bool {
+    refusal.to_string().contains("could not be made again")
 }
 
 async fn undecided(stage: &Stage, node: usize) -> Result<Vec<Payment>> {
@@ -190,7 +195,9 @@ pub async fn decide_all(stage: &Stage, process: Process) -> Result<()> {
             let answer =
                 stage.insist(node, Request::Decide { id: payment.order.decision_id(), ruling }).await?;
             // A jump can use up the time of one that is made again, which is then rightly listed again.
-            if answer.is_ok() || stage.jumped() - jumped < payment.order.timeout_s * SECOND {
+            if !answer.as_ref().is_err_and(has_given_up)
+                || stage.jumped() - jumped < payment.order.timeout_s * SECOND
+            {
                 refusals.extend(answer.err());
                 break;
             }
