@@ -17,7 +17,7 @@ A second reader who had written none of these read them, and ran none.
 
 ## The restores' fixes on real processes
 
-These faults showed. All but the last are in 0.5 too, and none has a script here yet.
+These faults showed. All but the last are in 0.5 too. The first and the last are fixed, and the others are [known issues](../README.md#known-issues).
 
 | Steps | What happens |
 |---|---|

@@ -5,5 +5,6 @@
 - **Cause:** The approved id is that of the added row, which the backup never had. Nothing ties it to the inherited rows, and those are unlisted.
 - **Not taken:** To let an unknown id, or the new request, stand for inherited rows would approve rows that the lost window may have rejected.
 - **Fix:** The node notes that a repeated approval named a file which it does not know. At the finish, the rows that no repeat has reached then ask their receivers, which moves nothing and books what arrived.
+- **A second restore** before the finish forgot that note, which was kept under the first, and the payee again got 200. It now holds until a finish.
 - **Also not taken:** To let such rows ask after every restore would use up the keys of a payroll that nobody had approved, and list each row to this node for the operator.
-- **Test:** `restores/half-repeated-file-loses-its-approval --grown`.
+- **Test:** `restores/half-repeated-file-loses-its-approval --grown`, and `--twice`.

@@ -5,6 +5,7 @@ Carla's inherited row, after which the file is named. The operator repeats the a
 request too, finishes, and runs the last file with --retry-failed. Each must be paid once.
 With --dropped the second run only lacks Bruno's row. With --restarted the node restarts before the approval's repeat.
 With --grown the second run also adds a row, so the approval has an id that the backup never knew.
+With --twice it does so too, and a second restore, which loses nothing, follows the approval's repeat.
 In the control the window has no second run, and the last file is the first.
 """
 
@@ -12,6 +13,7 @@ import sys
 
 from firm import open_account
 from frame import run
+from mock_s3 import await_points
 from operators import Network, Output, carries, need
 from restores import back_up_once, restore_site
 from staffed import staff, waiting
@@ -26,7 +28,7 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     last = first if control else first | {"bruno": (new, 100)}
     if "--dropped" in sys.argv and not control:
         del last["bruno"]
-    bonus = 5 if "--grown" in sys.argv and not control else 0
+    bonus = 5 if ("--grown" in sys.argv or "--twice" in sys.argv) and not control else 0
     if bonus:
         last["bonus"] = (carla, bonus)
 
@@ -65,6 +67,10 @@ def case(net: Network, control: bool) -> tuple[bool, str]:
     if plain != (3, 500, 0):
         return False, f"a plain approval must be refused and move nothing; saw {plain}"
     again = ann.run("approve", approval, "--again")
+    if "--twice" in sys.argv:
+        await_points(a)
+        restore_site(a)
+        need("the link", lambda: carries(a, b), 60)
     approve_all()
     a.must("restore", "--finish")
     for _ in range(3):

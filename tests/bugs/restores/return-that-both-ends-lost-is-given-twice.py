@@ -1,6 +1,7 @@
 """Both ends lose the return of a remittance. The sender's operator credits its customer, and the receiver sends it back again.
 
 The customer must have it once, and a review must hold the second return. With --late the receiver finishes before that credit.
+With --released-sender or --released-receiver that end runs the previous release.
 In the control the operator credits nothing, and the second return is the customer's.
 """
 
@@ -10,25 +11,33 @@ import time
 from firm import call, open_account, pay
 from frame import run
 from operators import Network, carries, need, within
-from releases import open_bureau
-from restores import back_up_once, restore_site
+from releases import on_previous, open_bureau
+from restores import back_up_once, restore_site, upgrade
 
 
 def case(net: Network, control: bool) -> tuple[bool, str]:
-    a, b = net.line(2)
+    old = [] if control else ["a"] * ("--released-sender" in sys.argv) + ["b"] * ("--released-receiver" in sys.argv)
+    with on_previous(net, not old):
+        a, b = net.line(2)
+    for node in (a, b):
+        if old and node.name not in old:
+            upgrade(node)
+    need("the link", lambda: carries(a, b) and carries(b, a), 60)
     open_account(a, "amina", "20")
     need("the way back", lambda: b.pay(a.address, "50").complete)
     # One that names a payee cannot be returned until its sender has finished.
     payee = None if "--late" in sys.argv else {"name": "Bruno Otieno"}
     id = pay(a, "amina", "k", open_bureau(b), "20", mode="atomic", payee=payee)["id"]
     for node in (a, b):
-        back_up_once(node)
+        with on_previous(net, node.name not in old):
+            back_up_once(node)
     b.must("remittance", "return", id, "--account", "bureau", "--reason", "unknown payee")
     need("the first return", lambda: a.balance("amina") == 20, 60)
     a.stop()
     for node in (b, a):
-        restore_site(node)
-        node.must("token", "reset")
+        with on_previous(net, node.name not in old):
+            restore_site(node)
+            node.must("token", "reset")
     need("the link", lambda: carries(a, b) and carries(b, a), 60)
 
     def has_begun_return() -> bool:

@@ -53,7 +53,7 @@ impl Node {
         }
         if again.as_ref().is_some_and(|it| !it.short || it.delivered - it.apart >= amount) {
             check_new_key(&key)?;
-            self.review_first_payment(cx, (account, id), (method, amount))?;
+            self.review_first_payment(cx, (account, &key), id, (method, amount))?;
             let credit = Credit { account, key, method, amount: Total::ZERO, at: cx.now.wall };
             Activity::Credit(credit.clone()).archive(cx, entry_key("credit", account, &credit.key));
             named.write(cx, &asked);
@@ -100,11 +100,11 @@ impl Node {
             return Err(Refusal::Invalid(format!("the invoice is in {}", other.address.method)));
         }
         let counted_by = Credit::counted_by(account, &key);
-        let credit = self.credit(cx, account, key, method, lacking)?;
+        let credit = self.credit(cx, account, key.clone(), method, lacking)?;
         stand_in.write(cx, &Some(said));
         named.write(cx, &asked);
         if let Some(part) = again {
-            self.review_first_payment(cx, (account, id), (method, part.delivered - part.apart))?;
+            self.review_first_payment(cx, (account, &key), id, (method, part.delivered - part.apart))?;
         }
         // What its outside sender sends from now on has a receipt of its own.
         if let Some(it) = Receipt::of_any_account(cx, id).filter(|it| it.taken == Total::ZERO && !it.closed) {
@@ -134,14 +134,16 @@ impl Node {
             && receipt.taken > Total::ZERO
             && receipt.delivered > receipt.apart
             && !receipt.is_from(self.id);
-        (is_second && Receipt::of_any_account(cx, id.of_first_payment()).is_none()).then_some(receipt)
+        let first = Receipt::of_any_account(cx, id.of_first_payment());
+        (is_second && first.is_none_or(|it| it.delivered == Total::ZERO)).then_some(receipt)
     }
 
     /// The account keeps the second payment. The first is in the equity once it has been claimed, and is not the operator's.
     fn review_first_payment(
         &mut self,
         cx: &mut Context<'_>,
-        (account, lost): (Name, Id),
+        (account, key): (Name, &str),
+        lost: Id,
         (method, amount): (Method, Total),
     ) -> Result<(), Refusal> {
         if amount == Total::ZERO {
@@ -157,6 +159,34 @@ impl Node {
             .hide(cx, id.bytes);
         let review = Review { memo, ..Review::new(id, own, method, amount, cx.now.wall) };
         self.accounts.post(cx, Side::Equity, Side::Held(own), (method, amount), Cause::Review(&review));
+        Credit::review_of(account, key).write(cx, &id);
         Ok(())
+    }
+
+    /// The review that this credit has opened, which its reversal must end. Money that has left cannot be taken back.
+    pub(super) fn review_to_withdraw(
+        cx: &mut Context<'_>,
+        credit: &Credit,
+    ) -> Result<Option<Review>, Refusal> {
+        let Some(id) = Credit::review_of(credit.account, &credit.key).find(cx) else { return Ok(None) };
+        let review = Review::find(cx, own_account(), id)?;
+        let is_held = review.state == ReviewState::Held;
+        if !is_held && credit.amount == Total::ZERO {
+            return Err(Refusal::Invalid(format!(
+                "that credit only opened the review {id}, which you have returned: nothing is left to take back"
+            )));
+        }
+        Ok(is_held.then_some(review))
+    }
+
+    /// Its receipt then has nothing, so another credit can open it again.
+    pub(super) fn withdraw_review(&mut self, cx: &mut Context<'_>, review: Review) {
+        let Review { id, account, method, amount, .. } = review;
+        let blank = Receipt::with_id(cx, &Address { node: self.id, method, account }, id);
+        Activity::Received(Receipt { delivered: Total::ZERO, apart: Total::ZERO, closed: true, ..blank })
+            .hide(cx, id.bytes);
+        let memo = "the credit that opened this review has been reversed, and nothing was sent".into();
+        let review = Review { state: ReviewState::Returned, memo, ..review };
+        self.accounts.post(cx, Side::Held(account), Side::Equity, (method, amount), Cause::Review(&review));
     }
 }

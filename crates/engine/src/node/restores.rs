@@ -94,17 +94,21 @@ impl Node {
 
     /// A file's id is its last row's. So if the lost books had added a row, the repeat of their approval finds nothing.
     pub(super) fn note_unknown_approval(&self, cx: &mut Context<'_>, id: Name) {
-        let memo = unknown_approval(cx);
-        if self.payments.restore.is_restoring() && tallow_oversight::is_file(id) && memo.find(cx).is_none() {
+        let memo = unknown_approval();
+        if self.payments.restore.is_restoring()
+            && tallow_oversight::is_file(id)
+            && memo.find(cx) != Some(true)
+        {
             memo.write(cx, &true);
         }
     }
 
     /// The rows that came with the restore, and that such an approval may have paid. To ask their receivers moves nothing.
-    fn rows_of_unknown_approval(&self, cx: &mut Context<'_>) -> Vec<(Order, WallTime)> {
-        if unknown_approval(cx).find(cx).is_none() {
+    fn take_rows_of_unknown_approval(&self, cx: &mut Context<'_>) -> Vec<(Order, WallTime)> {
+        if unknown_approval().find(cx) != Some(true) {
             return Vec::new();
         }
+        unknown_approval().write(cx, &false);
         let rows = self.oversight.inherited_rows();
         rows.filter_map(|it| Some((Request::from_stored(it.request).order()?.clone(), it.at))).collect()
     }
@@ -112,7 +116,7 @@ impl Node {
     /// Before anything else sees that the operator has finished.
     pub(super) fn finish_restore(&mut self, cx: &mut Context<'_>) {
         let Some(takers) = self.payments.restore.finish(cx) else { return };
-        let unapproved = self.rows_of_unknown_approval(cx);
+        let unapproved = self.take_rows_of_unknown_approval(cx);
         self.oversight.expire(cx);
         for (order, asked_at) in unapproved {
             self.ask_if_lost(cx, &order, asked_at, false);
@@ -140,6 +144,7 @@ impl Node {
     }
 }
 
-fn unknown_approval(cx: &Context<'_>) -> Memo<bool> {
-    Memo::new(entry_key("unknown approval", own_account(), &cx.journal.restored_in().to_string()))
+/// It holds until a finish, however many restores come before that.
+fn unknown_approval() -> Memo<bool> {
+    Memo::new(entry_key("unknown approval", own_account(), ""))
 }

@@ -70,6 +70,11 @@ impl Credit {
         super::Memo::new(entry_key("credit counted by", account, key))
     }
 
+    /// The review of a first payment that a credit for a lost receipt has opened.
+    pub(crate) fn review_of(account: Name, key: &str) -> super::Memo<Id> {
+        super::Memo::new(entry_key("credit's review", account, key))
+    }
+
     /// How much of the review of this payment's return is a charge that was taken out of the income.
     pub(crate) fn unproven(account: Name, key: &str) -> super::Memo<Total> {
         super::Memo::new(entry_key("unproven return", account, key))
