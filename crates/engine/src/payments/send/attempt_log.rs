@@ -7,9 +7,29 @@ use crate::frame::{Rejection, node_in};
 use crate::routes::Path;
 use crate::types::cause::{FailureCause, Giver};
 use crate::types::failure::{Failure, LoggedAttempt, RouteHop};
+use crate::types::history::Payment;
 
 /// The first half and the last half of this many are kept.
 const MAX_LOGGED: usize = 8;
+
+impl Payment {
+    /// Giving up on a late route is this node's own step, and no reason to fail. What last stood in the way is.
+    pub(super) fn look_past_overtaking(&mut self) {
+        if self.failure.as_ref().is_none_or(|it| it.cause != FailureCause::Overtaken) {
+            return;
+        }
+        let is_temporary = |it: &&LoggedAttempt| it.code.as_ref().is_some_and(|code| code.starts_with('T'));
+        let last = self.attempt_log.iter().filter(is_temporary).max_by_key(|it| it.last_at).cloned();
+        if let Some(LoggedAttempt { code: Some(code), cause: Some(cause), message, refused_by, .. }) = last {
+            let given_by = match refused_by {
+                None => Giver::OwnNode,
+                Some(node) if self.order.to.address().is_some_and(|to| to.node == node) => Giver::Receiver,
+                Some(_) => Giver::Relay,
+            };
+            self.failure = Some(Failure { code, message, cause, given_by, refused_by });
+        }
+    }
+}
 
 impl Sending {
     /// Without a rejection, the receiver took the bundle.

@@ -464,6 +464,7 @@ impl Payments {
                 if was_doubted {
                     payment.outlive_doubt();
                 }
+                payment.look_past_overtaking();
                 payment.failure.get_or_insert_with(|| {
                     Failure::new(Code::R00_TRANSFER_TIMED_OUT, "the payment's time ran out")
                 });
