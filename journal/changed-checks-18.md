@@ -14,3 +14,7 @@ A second reader who had written none of these read them, and ran none.
 | A clerk's return of what another has taken (ac8a177d) | Stricter, in the world and in the browser | |
 | The rounds' scheduler (ddc60119) | As strict. One assertion names the same step by its new type | |
 | 7a54ce8a, 5ea95aea, 05d16f74, fb27c9e2, 614fedae, 1183a35c, 10b804b4, and the rest of the commits above | As strict | |
+
+One change came after this reading, and has had no second reader. In seed 219 a cancelled local remittance's return waited
+for a dead store while the world jumped 400 days, and then went to the operator's review, as a late return does. The check
+demanded it in the customer's balance. It now also accepts the whole amount in that review, and only after such a jump.

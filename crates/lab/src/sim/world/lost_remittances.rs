@@ -3,7 +3,7 @@
 
 use anyhow::{Result, bail, ensure};
 use tallow_engine::business::{
-    Id, PayeeDetails, Remit, RemittanceState, Request as Business, Review, WayBack,
+    Id, PayeeDetails, Remit, RemittanceState, Request as Business, Review, ReviewState, WayBack,
 };
 use tallow_engine::{
     Change, Mode, Order, Paid, Payment, PaymentState, Purpose, Reply, Request, Ruling, own_account,
@@ -144,7 +144,7 @@ impl LostRemittances {
     }
 
     async fn decide(&self, stage: &Stage, local @ &Local { id, .. }: &Local) -> Result<()> {
-        let (bureau, (node, account)) = (self.bureau, self.bureau.who);
+        let (bureau, (node, account), jumped) = (self.bureau, self.bureau.who, stage.jumped());
         // A fault may have put it on the operator's list again.
         if stage.ask(node, Business::Review { account, id }).await.is_err() {
             return Ok(());
@@ -174,7 +174,14 @@ impl LostRemittances {
             .eventually(async |stage| {
                 let paid_out = stage.balance(bureau.who).await?.balance;
                 let left = stage.balance(bureau.customer).await?.balance;
-                let has_ended = (paid_out > Total::ZERO, left > Total::ZERO);
+                // A return that a jump of time has made too late waits whole for the operator.
+                let is_held = left == Total::ZERO
+                    && stage.jumped() > jumped
+                    && matches!(
+                        stage.ask(node, Business::Review { account: own_account(), id }).await,
+                        Ok(Reply::Review(it)) if (it.state, it.amount) == (ReviewState::Held, local.order.amount)
+                    );
+                let has_ended = (paid_out > Total::ZERO, left > Total::ZERO || is_held);
                 ensure!(
                     has_ended == (local.was_paid_out, !local.was_paid_out),
                     "{:?} has not ended",
