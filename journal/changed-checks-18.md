@@ -16,5 +16,6 @@ A second reader who had written none of these read them, and ran none.
 | 7a54ce8a, 5ea95aea, 05d16f74, fb27c9e2, 614fedae, 1183a35c, 10b804b4, and the rest of the commits above | As strict | |
 
 One change came after this reading, and has had no second reader. In seed 219 a cancelled local remittance's return waited
-for a dead store while the world jumped 400 days, and then went to the operator's review, as a late return does. The check
+for a dead store while the world jumped 400 days, and then went to the operator's review, as one does after an hour of failed tries. The check
 demanded it in the customer's balance. It now also accepts the whole amount in that review, and only after such a jump.
+The strict form would have the operator return that review, and then demand the balance.
