@@ -59,3 +59,9 @@ In a later run `many-lanes-slow-start` took 4.2 s for a start that may take 4, s
 ### The calendar
 
 With the clock 400 days ahead, the fixtures' tests failed in four ways. A remittance's cover lapses after a day, an approval after a week, a payroll then shows row by row, and an invoice expires after a month. The first would have failed CI two hours later. Run them once with a clock that is ahead after each new recording.
+
+## Four cases for each core
+
+With five, the ordinary cases kept their twelve cores 72% busy, and all 1,638 ended as expected in 457 s. When the host then took a
+third of the machine's time, nine of the first 535 failed, several after taking four times as long. They are not the longest
+row of the wave, so four for each core costs no time. That it rides out such a host has not been shown.

@@ -64,3 +64,17 @@ The next step is to drill both scenarios on one real core, and then to take the 
 
 A slot is read from the part that owns it. Copying the times into an array at each round's end was turned down: a commit's round during a rest never asks for the deadline, and would have paid for sixteen of them.
 Only steps that wait for nothing but their time are skipped until it comes. Most also act on a commit or on news. A trial in which rounds skipped every untouched part gained 1%, alone and beside [other changes](light-nodes.md).
+
+## Its cost
+
+`release` builds of 0.5 and of ec2c2780, which has the scheduler and the other seams, ran the scenario of 375 nodes in turn on one machine of 32 cores. All delivered everything, with clean audits.
+
+| | 0.5 | ec2c2780 |
+|---|---|---|
+| p50, ms | 21.5, 20.5, 20.5 | 17.9, 21.2, 25.9 |
+| p99, ms | 57, 41, 42 | 40, 40, 62 |
+| Mesh, µs a payment | 1,856, 1,854, 1,873 | 1,804, 1,878, 1,907 |
+| Waiting for the host, s | 4.5, 1.6, 2.4 | 0.5, 1.8, 28.3 |
+
+The target [cut down to 48 nodes](../docs/reference/lab.md), for 70 s with its machine lost at 25 s, had 512, 409 and 409 bad in a million at c665e3fd, and 614, 307 and 409 at ec2c2780.
+Each audit was clean, each p50 was 541 ms, and every bad payment was a payee check with no answer.

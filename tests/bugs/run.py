@@ -30,7 +30,7 @@ OWN_NETWORK = ["unshare", "--net", *["--map-root-user"] * (os.geteuid() != 0)]
 OWN_NETWORK += ["sh", "-c", 'ip link set lo up || exit 2; exec "$@"', "sh"]
 PORTS = "8000-31999"
 # Most cases compute for a tenth of their time. More would fill the cores, and a node on full cores says `busy`.
-JOBS_PER_CORE = 5
+JOBS_PER_CORE = 4
 # A case of load has so many cores to itself, and the next is left idle.
 LOAD_CORES = 4
 # The seconds and the CPU seconds of the slow cases. `--record` writes it again.

@@ -35,7 +35,9 @@ fn commits_cross_regions_and_nothing_confirmed_is_lost_with_one() {
     let timing = report.timing.unwrap();
     // New York and Nairobi are 11,800 km apart.
     assert!(timing.phase(Step::Distance).by_machine_ms.last > 90.0, "{timing}");
-    assert!(timing.limit.unwrap().commit_ms >= 20.0, "{timing}");
+    assert!(timing.phase(Step::ReceiverCommit).typical_ms >= 20.0, "{timing}");
+    // The delay counts from a round's first write, so a bundle that is read late in its round sees less of it.
+    assert!(timing.limit.unwrap().commit_ms >= 10.0, "{timing}");
 }
 
 #[test]
