@@ -27,12 +27,14 @@ BEYOND_THE_WORLD = {
     "funding/own_doubts.rs hold 1": "capital_that_may_repeat_an_earlier_releases_lost_deposit",
     "funding/own_doubts.rs end_own_doubt 1": "capital_that_may_repeat_an_earlier_releases_lost_deposit",
 }
-# Nor does a world's operator claim what lost books had earned, or rejoin a retired hub. These scripts' do.
+# Nor does a world's operator claim what lost books had earned, reverse a lost credit, or rejoin a retired hub.
+# These scripts' do.
 IN_SCRIPTS = {
     "payments/remit/returned.rs count_lost_return 1": "restores/half-lost-return-never-ends.py",
     "node/screening.rs drop_credited_return 1": "restores/doubted-return-is-decided-once.py",
     "payments/remit/returned.rs undo_charge 1": "remittances/uncovered-charged-payment-loses-only-the-way-back.py",
     "payments/remit/returned.rs undo_charge 2": "remittances/charged-overdue-piece-is-held-for-review.py",
+    "node/lost_receipts.rs withdraw_review 1": "restores/mistyped-lost-credit-leaves-its-review.py",
     "node/operator.rs claim 1": "journal/restore-strands-what-peers-paid.py",
     "funding/hub_client/reading.rs on_line 2": "hubs/returned-hub-shows-payout-made-after-all.py",
     "funding/payout_doubts.rs give_back_failed 1": "hubs/old-node-keeps-failed-withdrawal.py",
